@@ -41,7 +41,7 @@ On a starved machine the budget takes the processor's queue for the path's: with
 ## What each part gains
 
 These are from the simulator, whose paths now have Reno's window: one host at the peak, 60 tenants, one seed, 8 to 30 s. Its clean p99 is 40, and 44 if nothing rides. They were taken as the design grew, so compare
-within a row. [The patch](narrow-links-options.patch) has switches for most of them, and the experiment.
+within a row. [The patch](narrow-links-options.patch) adds switches for most of them, and the experiment, to `2aa62b9e`.
 
 | Part, and what it is compared with | Path | p99 with it | p99 without |
 |---|---|---|---|

@@ -5,8 +5,8 @@
 //!
 //! - An answer's **queue** is its delay above the path's own. A pause or one lost packet delays answers that then come
 //!   together. Only a narrow link has a queue that **stands**, in every answer of a whole round trip.
-//! - Until a queue has stood, the link has no limit. Its **window** is then half of what it has delivered in a round trip.
-//!   Cargo rests for a while, and may then fill what anchors leave of the window.
+//! - Until a queue has stood, only late answers stop cargo. The link's **window** is then half of what it has delivered in a
+//!   round trip. Cargo rests for a while, and may then fill what anchors leave of the window.
 //! - The window rises to whatever is delivered in time. While it keeps cargo back, it also grows by a packet in each round
 //!   trip, as TCP's does.
 //! - A link whose standing queue is longer than two round trips is **backed up**. It gets one question at a time.
@@ -24,6 +24,9 @@ const LIGHT_BYTES: usize = 4 * PACKET_BYTES;
 const LEAST_ROUND: Duration = Duration::from_millis(30);
 /// A shorter queue than this share of a round trip may be jitter.
 const QUEUE_SHARE_OF_ROUND: u32 = 4;
+/// A link's first queue must stand for so many round trips, unless it is long. TCP's slow start makes a
+/// shorter one, and cargo that rested then would keep TCP's window too small for bursts.
+const FIRST_ROUNDS: u32 = 3;
 /// The window grows only while the queue is under this share.
 const SLACK_SHARE_OF_ROUND: u32 = 16;
 /// A large window grows by this share at a time, or a busy host would take minutes to ride again.
@@ -70,6 +73,7 @@ pub(crate) struct Budget {
     queued: Option<Queued>,
     /// The queue that stands, and otherwise zero.
     standing: Duration,
+    last_queue: Duration,
     window: Option<Window>,
     /// The delay of the last probe that had the link to itself.
     alone: Duration,
@@ -77,8 +81,8 @@ pub(crate) struct Budget {
 
 impl Budget {
     pub fn new(now: Instant) -> Self {
-        let (unanswered_bytes, held, queued, standing, window, alone) = Default::default();
-        Self { pacer: Pacer::new(now), unanswered_bytes, held, queued, standing, window, alone }
+        let (unanswered_bytes, held, queued, standing, last_queue, window, alone) = Default::default();
+        Self { pacer: Pacer::new(now), unanswered_bytes, held, queued, standing, last_queue, window, alone }
     }
 
     fn round(&self) -> Duration {
@@ -108,6 +112,7 @@ impl Budget {
             }
         }
         let (queue, round) = (delay.saturating_sub(self.pacer.base().unwrap_or(delay)), self.round());
+        self.last_queue = queue;
         let waiting = if queue.is_zero() { 0.0 } else { queue.div_duration_f64(took) };
         let carried = (sent.load as f64 * (1.0 - waiting)) as usize;
         if queue > round / QUEUE_SHARE_OF_ROUND {
@@ -129,7 +134,8 @@ impl Budget {
         queued.least = queued.least.min(answer.least);
         queued.most_carried = queued.most_carried.max(answer.most_carried);
         queued.most_load = queued.most_load.max(answer.most_load);
-        if now - queued.since >= round {
+        let may_be_slow_start = self.window.is_none() && answer.least <= round * FULL_ROUNDS;
+        if now - queued.since >= round * if may_be_slow_start { FIRST_ROUNDS } else { 1 } {
             let Queued { least, most_carried, most_load, .. } = mem::replace(queued, answer);
             if most_load >= LIGHT_BYTES {
                 let bytes = (most_carried / 2).max(LIGHT_BYTES);
@@ -153,7 +159,8 @@ impl Budget {
     /// Whether another question would only wait behind the others.
     pub fn is_full(&self, oldest: Option<Sent>, now: Instant) -> bool {
         self.is_backed_up() && self.unanswered_bytes > 0
-            || self.window.is_some() && self.overdue(oldest, now) > self.round() * FULL_ROUNDS
+            || (self.window.is_some() || self.queued.is_some())
+                && self.overdue(oldest, now) > self.round() * FULL_ROUNDS
     }
 
     /// Whether its answers are overdue. That shows a round trip sooner than a queue can stand.
@@ -163,7 +170,9 @@ impl Budget {
 
     /// Whether so much more cargo fits.
     pub fn admits(&mut self, bytes: usize, now: Instant) -> bool {
-        let Some(window) = &mut self.window else { return true };
+        let Some(window) = &mut self.window else {
+            return self.last_queue <= self.round() / 2 || self.unanswered_bytes < LIGHT_BYTES;
+        };
         if now - window.stood < REST {
             return false;
         }
