@@ -16,7 +16,7 @@ A conversation read only 16 MiB ahead of its owner, so it kept that client waiti
 ## Fix
 
 Once a pipeline of redis-py's with a write is 1.5 s old, it is read as fast as it comes. A host keeps 128 MiB, and a run 1 GiB. If there is more after 3 s, what has not been begun is only counted, and gets `TRYAGAIN`.
-Both ways of reading existed, for clients that take no replies.
+A host does that only for the releases that need it over TLS ([B1930](B1930-bulk-loads-were-refused.md)). Both ways of reading existed, for clients that take no replies.
 
 ## Test
 
@@ -24,7 +24,7 @@ Both ways of reading existed, for clients that take no replies.
 
 ## Cost
 
-The blocking client pays too. A pipeline that is still over 128 MiB ahead of its host after 3 s gets errors for its rest, where it used to be slowed down.
+The blocking client of the same release pays too. A pipeline that is still over 128 MiB ahead of its host after 3 s gets errors for its rest, where it used to be slowed down.
 
 ## What failed
 

@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from fleet import Fleet, Tenant
 from lab import Labs, via
 from programs import Runner, python
 from raw import Error, Resp, Word, encode
@@ -180,3 +181,17 @@ print(asyncio.run(pipeline.execute())[0])
 @pytest.mark.bug("B1804")
 def test_a_slow_owner_makes_no_asyncio_client_send_its_pipeline_again(runner: Runner) -> None:
     assert runner.output(python(ASYNCIO_PIPELINE), "--no-volume", "--records", "6379") == "1\n"
+
+
+@pytest.mark.bug("B1930")
+@pytest.mark.flood
+def test_a_slow_owner_refuses_nothing_of_a_blocking_clients_long_pipeline(
+    fleet: Fleet, tenant: Tenant
+) -> None:
+    pipeline = fleet.redis(tenant).pipeline(transaction=False)
+    pipeline.incr("n")
+    for _ in range(40):
+        pipeline.eval("local began = os.clock() while os.clock() < began + 0.1 do end", 0)
+    for _ in range(200):
+        pipeline.set("k", bytes(1_000_000))
+    assert pipeline.execute() == [1, *[None] * 40, *[True] * 200]

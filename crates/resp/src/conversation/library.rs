@@ -36,6 +36,9 @@ pub struct Habits {
     /// It may give the sending of a whole pipeline one time-out. redis-py's asyncio client does, and nothing tells that from
     /// its blocking one.
     pub times_its_sending: bool,
+    /// It may do that over TLS too. From Python 3.11, asyncio takes a whole pipeline off its hands at once there. So that leaves
+    /// the releases that have a default time-out and still run on 3.10.
+    pub times_its_sending_over_tls: bool,
     /// It sends a pipeline again if the first reply is `TRYAGAIN`.
     pub resends_after_tryagain: bool,
     /// After a close, it never sends again a request that has had its reply.
@@ -51,20 +54,23 @@ pub struct Habits {
     may_count: bool,
 }
 
-/// By the start of a library's name, and its least major version. The first row that fits holds.
+/// By the start of a library's name, and its least major and minor version. The first row that fits holds.
 #[rustfmt::skip]
-const LIBRARIES: [(&str, i64, Habits); 5] = [
-    ("go-redis", 0, Habits { time_out: TimeOut::WholeFlight, resends_after_tryagain: true, ..Habits::NONE }),
-    ("ioredis", 0, Habits { keeps_its_replies: true, resumes: true, heeds_notices: true, ..Habits::PATIENT }),
-    ("node-redis", 5, Habits { keeps_its_replies: true, needs_last_word: true, ..Habits::PATIENT }),
-    ("node-redis", 0, Habits { keeps_its_replies: true, ..Habits::PATIENT }),
-    ("redis-py", 0, Habits { may_count: true, times_its_sending: true, ..Habits::PATIENT }),
+const LIBRARIES: [(&str, [i64; 2], Habits); 7] = [
+    ("go-redis", [0, 0], Habits { time_out: TimeOut::WholeFlight, resends_after_tryagain: true, ..Habits::NONE }),
+    ("ioredis", [0, 0], Habits { keeps_its_replies: true, resumes: true, heeds_notices: true, ..Habits::PATIENT }),
+    ("node-redis", [5, 0], Habits { keeps_its_replies: true, needs_last_word: true, ..Habits::PATIENT }),
+    ("node-redis", [0, 0], Habits { keeps_its_replies: true, ..Habits::PATIENT }),
+    ("redis-py", [8, 2], Habits::REDIS_PY),
+    ("redis-py", [8, 0], Habits { times_its_sending_over_tls: true, ..Habits::REDIS_PY }),
+    ("redis-py", [0, 0], Habits::REDIS_PY),
 ];
 
 impl Habits {
     pub const NONE: Self = Self {
         time_out: TimeOut::Unknown,
         times_its_sending: false,
+        times_its_sending_over_tls: false,
         resends_after_tryagain: false,
         keeps_its_replies: false,
         resumes: false,
@@ -73,13 +79,16 @@ impl Habits {
         may_count: false,
     };
     const PATIENT: Self = Self { time_out: TimeOut::EachReply, ..Self::NONE };
+    const REDIS_PY: Self = Self { may_count: true, times_its_sending: true, ..Self::PATIENT };
 
     pub fn of(profile: &Profile) -> Self {
         let [name, version] = profile.library.each_ref().map(|text| text.as_deref().unwrap_or_default());
         let name = if profile.logs_in_like_go_redis { b"go-redis" } else { name };
-        let major = version.split(|it| *it == b'.').next().and_then(integer).unwrap_or(0).max(0);
-        let row =
-            LIBRARIES.iter().find(|(start, least, _)| name.starts_with(start.as_bytes()) && major >= *least);
+        let mut numbers = version.split(|it| *it == b'.');
+        let version = [(); 2].map(|()| numbers.next().and_then(integer).unwrap_or(0).max(0));
+        let row = LIBRARIES
+            .iter()
+            .find(|(start, least, _)| name.starts_with(start.as_bytes()) && version >= *least);
         row.map_or(Self::NONE, |(.., habits)| *habits)
     }
 

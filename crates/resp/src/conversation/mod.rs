@@ -57,7 +57,6 @@ use self::{
     outage::{Owner, Purpose},
     outbox::Outbox,
     parting::Parting,
-    reading::MAX_HURRIED_BYTES,
     scripts::Scripts,
     subscribing::Hearing,
     waiting::Wait,
@@ -119,7 +118,8 @@ pub struct Conversation {
     habits: Habits,
 
     inbox: Inbox,
-    max_hurried_bytes: usize,
+    /// Its client is the program of a run, and uses no TLS.
+    is_in_run: bool,
     parser: Parser,
     /// Since when the request that is arriving has had no room.
     starved: Option<Instant>,
@@ -168,7 +168,7 @@ impl Conversation {
             profile: Profile::new(number as i64, now),
             habits: Habits::NONE,
             inbox: Inbox::default(),
-            max_hurried_bytes: MAX_HURRIED_BYTES.0,
+            is_in_run: false,
             parser: Parser::default(),
             starved: None,
             requests: 0,
@@ -198,7 +198,7 @@ impl Conversation {
     pub fn bound_to(tenant: TenantName, number: u64, now: Instant) -> Self {
         Self {
             tenant: Some((tenant, bytes::Bytes::new())),
-            max_hurried_bytes: MAX_HURRIED_BYTES.1,
+            is_in_run: true,
             parser: Parser::logged_in(),
             owner: Owner::Lost { since: now, searched: None },
             ..Self::new(number, now, now)

@@ -30,7 +30,7 @@ const UNREAD_BYTES: usize = 256 << 10;
 const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
 /// The same for a client that [times its sending](super::library::Habits::times_its_sending): at a host, where it is two thirds
 /// of a default share, and in a run, whose memory is the client's own.
-pub const MAX_HURRIED_BYTES: (usize, usize) = (128 << 20, 1 << 30);
+const MAX_HURRIED_BYTES: (usize, usize) = (128 << 20, 1 << 30);
 /// Once such a client's pipeline is this old, it is read as fast as it comes. After the second time, it is refused if it does not
 /// fit. That leaves 2 s of the client's 5 to skip the rest.
 const HURRY: (Duration, Duration) = (Duration::from_millis(1500), Duration::from_secs(3));
@@ -61,14 +61,18 @@ impl Conversation {
     }
 
     fn may_read_ahead(&self) -> bool {
-        let limit_bytes = if self.inbox.is_hurried { self.max_hurried_bytes } else { MAX_READ_AHEAD_BYTES };
+        let limit_bytes = match (self.inbox.is_hurried, self.is_in_run) {
+            (false, _) => MAX_READ_AHEAD_BYTES,
+            (true, false) => MAX_HURRIED_BYTES.0,
+            (true, true) => MAX_HURRIED_BYTES.1,
+        };
         self.around.has_room && self.inbox.held_bytes() < limit_bytes
     }
 
     /// Whether a client that times its sending has been at a pipeline for this long, and would repeat a write if it gave up.
     fn has_sent_for(&mut self, time: Duration) -> bool {
         let Some(since) = self.outbox.first.long_since() else { return false };
-        self.habits.times_its_sending
+        (self.habits.times_its_sending_over_tls || self.habits.times_its_sending && self.is_in_run)
             && self.flight.has_written
             && (self.is_owed() || !self.is_between_requests())
             && self.clock.is_past(since + time)

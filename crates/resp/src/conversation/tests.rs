@@ -417,7 +417,7 @@ fn a_client_that_is_writing_its_pipeline_is_not_left_blocked_while_a_slow_owner_
 fn redis_py_has_sent_a_whole_pipeline_in_time_however_slow_its_owner() {
     let request = array(&["SET", "k", &"x".repeat(CHUNK_BYTES - 100)]);
     for (count, is_kept) in [(6000, true), (12_000, false)] {
-        let mut driver = Driver::asking("CLIENT SETINFO LIB-NAME redis-py\n");
+        let mut driver = Driver::asking("CLIENT SETINFO LIB-NAME redis-py\nCLIENT SETINFO LIB-VER 8.1.0\n");
         driver.told();
         let (began, mut left) = (driver.around.now, count);
         while left > 0 {
@@ -438,6 +438,29 @@ fn redis_py_has_sent_a_whole_pipeline_in_time_however_slow_its_owner() {
         assert_eq!((told.split(' ').count(), !told.contains("-TRYAGAIN")), (count, is_kept));
         driver.send(b"INCR a\n");
         assert_eq!(driver.sent(), "incr", "its next request runs");
+    }
+}
+
+/// B1930
+#[test]
+fn a_host_slows_down_the_releases_of_redis_py_that_do_not_time_their_sending() {
+    let (request, count) = (array(&["SET", "k", &"x".repeat(CHUNK_BYTES - 100)]), 12_000);
+    for version in ["7.1.0", "8.2.1", "9.0.0"] {
+        let mut driver =
+            Driver::asking(&format!("CLIENT SETINFO LIB-NAME redis-py\nCLIENT SETINFO LIB-VER {version}\n"));
+        driver.told();
+        let mut left = count;
+        while left > 0 || driver.conversation.is_owed() {
+            while left > 0 && driver.conversation.readable_bytes(false) > 0 {
+                driver.send(request.as_bytes());
+                left -= 1;
+            }
+            driver.sent();
+            driver.succeed();
+            driver.wait(100 * MOMENT);
+        }
+        let told = driver.told();
+        assert_eq!((told.split(' ').count(), told.contains("-TRYAGAIN")), (count, false), "{version}");
     }
 }
 
