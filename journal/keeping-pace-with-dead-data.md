@@ -26,16 +26,29 @@ A trace of each attempt showed otherwise. In one run of 20 s the sweeper took 67
 A scan must first put all recent writes in order, and a dry run does that while the writers go on. So the faster they wrote, the longer a step took, and they added up to 300,000 entries during one.
 No size of step makes that up within its memory.
 
+## The second wrong guess
+
+Next, the clients that wrote 16,384 entries during a step waited for its end, and the next step did three times their count. That kept pace, but a large step runs alone, so small writes waited for it ([B1931](bugs/B1931-small-writes-waited-for-long-sweeps.md)).
+
+One client repeated `SET ... EX 2` for 10 s beside three bulk writers, with one host and 2 ms to the ledger. These are three runs of development builds, side by side, at a load average of 80 to 100.
+
+| Design | Beside lists that live 1 s: median, p99 in ms | Lists written | Beside `SET ... EX 600`: median, p99 | Thousands of keys written |
+|---|---|---|---|---|
+| No pacing, as in 0.8.0 | 25 to 61, 60 to 167 | 1,776 to 2,808 | 28 to 65, 86 to 171 | 440 to 610 |
+| Steps that grow | 6 to 16, 119 to 376 | 928 to 1,968 | 17 to 31, 200 to 349 | 330 to 575 |
+| Short steps and a debt | 17 to 33, 43 to 113 | 1,168 to 2,552 | 19 to 35, 59 to 103 | 335 to 630 |
+
 ## What was kept
 
-The sweeper counts what is written during a step. Past 16,384 entries, the clients that write wait for the step's end. That also lets the dry run finish. The next step does three times the count, so it gains on them.
+Steps stay short. A sweep owes three entries for each that is written during it, and each step pays what it writes. While it owes more than 49,152, the clients that write wait. That also lets a dry run finish.
+Under the two loads above, the quota's use stayed at 5 to 18 MiB for 90 s, and `DBSIZE` took 0.02 to 0.56 s.
 
-Only a transaction of 64 entries or more counts, or waits. So a single small write never stands in this queue, and does not make steps longer. Very many small writers could still outrun the sweeper. They then meet the quota, and wait there.
+Only a transaction of 64 entries or more counts, or waits. So a single small write never stands in this queue. Very many small writers could still outrun the sweeper. They then meet the quota, and wait there.
 The wait ends after a second whatever happens, so a sweeper that is stuck slows bulk writers and fails none.
 
 ## What it costs
 
-Four clients pipelined 600,000 `SET ... EX 600` to one host, in six alternate runs of each build on the same busy machine. Before, they did 39,000 to 62,000 a second, with a median of 53,500. After, they did 26,000 to 62,000, with a median of 44,000.
+Four clients pipelined 600,000 `SET ... EX 600` to one host, in six alternate runs of each build on the same busy machine, with steps that grew. Before, they did 39,000 to 62,000 a second, with a median of 53,500. After, they did 26,000 to 62,000, with a median of 44,000.
 So such a load may be a fifth slower, within wide noise. Part of that is the storing of deadlines, which used to be left for after the load. A load that leaves no work for the sweeper never waits.
 
 ## Rejected by reading

@@ -15,7 +15,7 @@ The sweeper deleted 1,024 members in a step, whatever the writers added meanwhil
 ## Fix
 
 A write that the quota refuses looks for dead data in every database. If there is any, it wakes the sweeper and waits, and after 2 s gets `TRYAGAIN`.
-The sweeper's steps grow with what is written in bulk, and those writers wait for a slow step. [Keeping pace](../keeping-pace-with-dead-data.md) has the numbers.
+Those who write in bulk wait while the sweeper is behind them. [Keeping pace](../keeping-pace-with-dead-data.md) has the numbers.
 
 ## Test
 

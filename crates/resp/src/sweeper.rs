@@ -3,7 +3,8 @@
 //! A tenant has a task here only while it has such work, and the task sleeps until that is due. Each new generation
 //! looks once for what the ones before it left.
 //!
-//! A sweep keeps pace with those who write in bulk: its steps grow with what they write, and they wait for a step that is slow.
+//! A sweep keeps pace with those who write in bulk: they wait while it is behind. Its steps stay short, since every other
+//! transaction of the tenant may have to wait for one.
 
 use std::{
     collections::BTreeMap,
@@ -40,15 +41,13 @@ const NEW_GENERATION_POLL: Duration = Duration::from_millis(500);
 const STEP_ITEMS: usize = 256;
 /// Any thread that meets the tenant's lock waits for a whole step. So steps start short, and grow only in a long sweep.
 const FIRST_STEP_ITEMS: usize = 32;
-/// A transaction that writes fewer entries cannot outrun the sweeper, which goes ahead of it, and never waits for a step.
+/// A transaction that writes fewer entries cannot outrun the sweeper, which goes ahead of it, and is never held back.
 const BULK_ENTRIES: usize = 64;
-/// When larger ones have written so many during one step, their clients wait for its end, though only for so long.
-const MAX_LEAD: (usize, Duration) = (16 << 10, Duration::from_secs(1));
-/// A step writes so many entries for each that they have written during the last. What they write is changed at most twice,
-/// when its lifetime starts and when it is deleted, and the third makes up lost ground.
+/// A sweep owes so many entries for each that larger ones write during it. What they write is changed at most twice, when its
+/// lifetime starts and when it is deleted, and the third makes up lost ground.
 const PACE: usize = 3;
-/// It does so only within this part of the memory that a transaction may have.
-const PACED_MEMORY_SHARE: usize = 16;
+/// While it owes more entries than this, their clients wait, though only for so long.
+const MAX_DEBT: (usize, Duration) = (PACE * (16 << 10), Duration::from_secs(1));
 
 #[derive(Default)]
 pub struct Sweeper {
@@ -56,38 +55,54 @@ pub struct Sweeper {
     changed: Notify,
     awaits_write: AtomicBool,
     written: Notify,
-    /// The entries that have been written in bulk during the present step, if there is one.
-    lead: Mutex<Option<usize>>,
-    stepped: Notify,
+    /// The entries that the sweep owes, while one is taking its steps.
+    debt: Mutex<Option<usize>>,
+    caught_up: Notify,
+}
+
+/// Holds bulk writers to a sweep's pace, until it is dropped.
+struct Pacing<'a>(&'a Sweeper);
+
+impl Pacing<'_> {
+    fn pay(&self, entries: usize) {
+        let debt = &mut *self.0.debt.lock();
+        *debt = debt.map(|debt| debt.saturating_sub(entries));
+        if *debt <= Some(MAX_DEBT.0) {
+            self.0.caught_up.notify_waiters();
+        }
+    }
+}
+
+impl Drop for Pacing<'_> {
+    fn drop(&mut self) {
+        *self.0.debt.lock() = None;
+        self.0.caught_up.notify_waiters();
+    }
 }
 
 impl Sweeper {
-    /// A client has written into the open commit. Says whether it is to [await the step](Self::await_step) before it goes on.
+    /// A client has written into the open commit. Says whether it is to [await the sweep](Self::await_catching_up) before it goes on.
     pub fn note_write(&self, entries: usize) -> bool {
         if self.awaits_write.load(Relaxed) {
             self.written.notify_waiters();
         }
         entries >= BULK_ENTRIES
-            && self.lead.lock().as_mut().is_some_and(|lead| {
-                *lead += entries;
-                *lead > MAX_LEAD.0
+            && self.debt.lock().as_mut().is_some_and(|debt| {
+                *debt += PACE * entries;
+                *debt > MAX_DEBT.0
             })
     }
 
-    pub async fn await_step(&self) {
-        let stepped = self.stepped.notified();
-        if *self.lead.lock() > Some(MAX_LEAD.0) {
-            let _ = timeout(MAX_LEAD.1, stepped).await;
+    pub async fn await_catching_up(&self) {
+        let caught_up = self.caught_up.notified();
+        if *self.debt.lock() > Some(MAX_DEBT.0) {
+            let _ = timeout(MAX_DEBT.1, caught_up).await;
         }
     }
 
-    /// Runs a step, and returns the writers' lead with its outcome.
-    async fn step<T>(&self, step: impl Future<Output = T>) -> (T, usize) {
-        *self.lead.lock() = Some(0);
-        let outcome = step.await;
-        let lead = self.lead.lock().take().unwrap_or(0);
-        self.stepped.notify_waiters();
-        (outcome, lead)
+    fn pace(&self) -> Pacing<'_> {
+        *self.debt.lock() = Some(0);
+        Pacing(self)
     }
 
     async fn await_write(&self, patience: Duration) {
@@ -223,24 +238,23 @@ async fn run(shared: Arc<Shared>, mut session: Session, mut calls: UnboundedRece
 /// Does all the work that is due, and returns the rest. Steps follow one another without waiting for the ledger.
 async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> Result<Agenda, Error> {
     let (mut bookmarks, mut has_counted) = (Bookmarks::default(), false);
-    let (mut items, mut owed_entries) = (FIRST_STEP_ITEMS, 0);
+    // Writers are held back only while it takes steps, and not while it waits for anything else.
+    let (mut items, mut pacing) = (FIRST_STEP_ITEMS, None);
     loop {
+        let paced = pacing.take().unwrap_or_else(|| shared.sweeper.pace());
         let ticket = shared.timeline.ticket();
         let moment = Moment::new(session, None, ticket);
         let outcome = Arc::new(Mutex::new(None));
         let (owned, noted, from) = (shared.clone(), outcome.clone(), bookmarks.clone());
-        let limit_bytes = (session.share().transaction_limit_bytes() / PACED_MEMORY_SHARE) as u64;
-        let is_enough =
-            move |txn: &Txn| txn.written_entries() >= owed_entries || txn.commit_bytes() >= limit_bytes;
         let step = move |txn: &mut Txn| {
             let (mut keys, mut bookmarks) = (Keyspace::new(txn, &owned.timeline, moment), from.clone());
-            *noted.lock() = Some(match keys.tidy_until(agenda, &mut bookmarks, items, is_enough) {
+            *noted.lock() = Some(match keys.tidy(agenda, &mut bookmarks, items) {
                 // Readers of the keys would wait for a commit that cannot be anchored.
                 Ok(_) if keys.txn.has_effect() && keys.txn.is_held() => {
                     txn.rollback();
                     Err(Wait::Store.into())
                 }
-                Ok(has_more) => Ok((keys.agenda, bookmarks, has_more)),
+                Ok(has_more) => Ok((keys.agenda, bookmarks, has_more.then(|| keys.txn.written_entries()))),
                 Err(Stop::Region(error)) => return Err(error),
                 Err(stop) => {
                     txn.rollback();
@@ -251,16 +265,21 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
         };
         // A new task goes ahead of the tenant's connections, which could otherwise make work faster than it is done.
         let submitter = session.clone();
-        let task = async { session.share().spawn(async move { Some(submitter.submit(step).await) }).await };
-        let (submitted, lead) = shared.sweeper.step(task).await;
-        owed_entries = PACE * lead;
+        let submitted = session.share().spawn(async move { Some(submitter.submit(step).await) }).await;
         let Ok(Ok(Some(pending))) = submitted else { return Err(stopped()) };
         let outcome = outcome.lock().take().filter(|_| !pending.is_failed());
+        if let Some(Ok((.., Some(entries)))) = outcome {
+            paced.pay(entries);
+            pacing = Some(paced);
+        } else {
+            drop(paced);
+        }
         match outcome {
-            Some(Ok((left, reached, true))) => {
+            Some(Ok((left, reached, Some(_)))) => {
                 (agenda, bookmarks, items) = (left, reached, STEP_ITEMS.min(items + items / 8));
                 // Counting is far quicker before the keys are deleted than among the deletions.
                 if agenda.deadline.is_some() && !std::mem::replace(&mut has_counted, true) {
+                    pacing = None;
                     session.tally_expired().await?;
                 }
                 // New lifetimes cannot wait for the end of a long sweep, since the timeline would forget their starts.
@@ -269,7 +288,7 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
                 agenda.unstarted = agenda.unstarted.or_else(|| new.unstarted.take());
                 agenda.has_garbage |= std::mem::take(&mut new.has_garbage);
             }
-            Some(Ok((left, _, false))) => {
+            Some(Ok((left, _, None))) => {
                 shared.timeline.note(ticket, pending.timed().await?.1.as_millis());
                 return Ok(left);
             }
@@ -281,4 +300,32 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
 
 fn stopped() -> Error {
     Error::TryAgain("the keys' upkeep stopped".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// B1931
+    #[tokio::test(start_paused = true)]
+    async fn bulk_writers_wait_through_many_short_steps_and_small_ones_for_none() {
+        let (sweeper, lead) = (Sweeper::default(), MAX_DEBT.0 / PACE);
+        assert!(!sweeper.note_write(2 * lead), "nothing is being swept");
+        let pacing = sweeper.pace();
+        assert!(!sweeper.note_write(lead) && sweeper.note_write(10 * STEP_ITEMS));
+        let mut waiting = Box::pin(sweeper.await_catching_up());
+        for _ in 0..10 * PACE {
+            assert!((&mut waiting).now_or_never().is_none() && !sweeper.note_write(BULK_ENTRIES - 1));
+            pacing.pay(STEP_ITEMS);
+        }
+        assert!(waiting.now_or_never().is_some());
+
+        assert!(sweeper.note_write(lead));
+        let mut waiting = Box::pin(sweeper.await_catching_up());
+        assert!((&mut waiting).now_or_never().is_none());
+        drop(pacing);
+        assert!(waiting.now_or_never().is_some(), "a sweep that has ended holds nobody");
+    }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use keelbox_enclave::{
     Blob, COMMIT_WINDOW,
     Space::{self, Due, Flush, KeyMeta, Records},
-    Txn, TxnError,
+    TxnError,
     records::{DUE_EXPIRY, DUE_MEMBERS, DUE_START, Members, pack},
 };
 
@@ -96,24 +96,6 @@ impl Keyspace<'_, '_> {
         left.has_garbage |= self.delete_flushed(4 * limit)?;
         self.agenda = left;
         Ok(has_more || left.has_garbage)
-    }
-
-    /// Goes on [tidying](Self::tidy) until nothing is due, or what the transaction has done `is_enough`.
-    pub fn tidy_until(
-        &mut self,
-        mut agenda: Agenda,
-        bookmarks: &mut Bookmarks,
-        limit: usize,
-        is_enough: impl Fn(&Txn) -> bool,
-    ) -> Result<bool> {
-        loop {
-            let before = self.txn.written_entries();
-            let has_more = self.tidy(agenda, bookmarks, limit)?;
-            if !has_more || self.txn.written_entries() == before || is_enough(self.txn) {
-                return Ok(has_more);
-            }
-            agenda = std::mem::take(&mut self.agenda);
-        }
     }
 
     fn tidy_one(&mut self, agenda: Agenda, bookmarks: &mut Bookmark, limit: usize) -> Result<bool> {

@@ -88,7 +88,7 @@ impl Task {
                     ended.cancel();
                 }
             }
-            Self::AwaitSweeper => shared.sweeper.await_step().await,
+            Self::AwaitSweeper => shared.sweeper.await_catching_up().await,
             Self::AskTime => {
                 let arrived = session.arrived().await;
                 return Ok(Outcome::Asked(arrived, Some(shared.timeline.now(session).await?)));
