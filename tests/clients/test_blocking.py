@@ -273,6 +273,20 @@ def test_a_late_client_skips_no_key_that_others_wait_for(labs: Labs, pop: str, p
 
 
 @pytest.mark.bug("B1301")
+@pytest.mark.parametrize("target", ["high", "mid", "text"])
+def test_a_late_client_passes_over_no_element_that_one_ahead_only_moves(labs: Labs, target: str) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    [relay], client = lab.others(tenant), lab.connect(tenant)
+    ahead = waiter(lab, relay, "BRPOPLPUSH", "high", target, 0)
+    commands = words("MULTI; SET text 1; RPUSH high a; RPUSH low b; EXEC; BLPOP high mid low 0")
+    with lab.paused(relay):
+        assert client.many(commands)[-1] == [b"high", b"a"]
+    client("RPUSH", "high", "c")
+    assert ahead.value().startswith("WRONGTYPE" if target == "text" else b"c")
+
+
+@pytest.mark.bug("B1301")
 def test_a_late_client_passes_over_no_element_that_a_hung_one_leaves(labs: Labs) -> None:
     lab = labs.start("--copies=1", hosts=2)
     [tenant] = lab.tenants
