@@ -38,6 +38,21 @@ in 0.8.0's first two runs and the new build's first, and a little in its second.
 The new build failed no request and fenced no tenant. After a fault 0.8.0's p99 was 75 to 3,000 in its quiet run. The new one's is 41 to 57, which is not the clean 36.
 On a starved machine the budget takes the processor's queue for the path's: with no loss, 3%, 79% and 99% of commits rode in the three runs.
 
+### The clean path, and never riding
+
+Three quiet runs of 12 s, with the options side by side. The p99 is in ms.
+
+| Case | `2aa62b9e` | With no budget | Never riding | `d862b2f4` |
+|---|---|---|---|---|
+| No loss | 38.2, 38.9, 38.5 | 35.9, 36.0, 35.8 | | 36.2, 35.6, 35.4 |
+| 0.1% | 44.5, 48.4, 46.1 | | 42.8, 40.8, 43.2 | 59, 74, 48 |
+| 1% | | | | 144, 105, 94 |
+| 5 Mbit/s for 5 s | | | | 325, 308, 353; after the first second 73, 80, 72 |
+| `small-hosts`, 6 s | 47.4, 43.2, 44.8 | 43.5, 45.0, 42.8 | | |
+
+The budget first cost a clean path 2.5 ms. The likely cause was that TCP's slow start made a queue stand, so that every link had a window from its first load on. `d862b2f4` makes a link's first queue stand for three
+round trips, which removed that cost. The price is paid when a fault begins, since the link is flooded for longer, and such short runs weigh that heavily. So riding is still worse than never riding at 0.1%.
+
 ## What each part gains
 
 These are from the simulator, whose paths now have Reno's window: one host at the peak, 60 tenants, one seed, 8 to 30 s. Its clean p99 is 40, and 44 if nothing rides. They were taken as the design grew, so compare
