@@ -105,6 +105,15 @@ impl Fleet {
     /// Takes the default where there is one, and else the last commit of the newest generation. Until it is done, a tenant
     /// may boot by itself, so it looks again.
     pub fn reinstate_all(&mut self) {
+        self.reinstate(true);
+    }
+
+    /// The same where the operator must have nothing to choose.
+    pub(crate) fn reinstate_by_default(&mut self) {
+        self.reinstate(false);
+    }
+
+    fn reinstate(&mut self, may_choose: bool) {
         let is_done = self.run_until(|fleet| {
             let log = fleet.log.clone();
             let pass = fleet.administer(async move |admin| {
@@ -121,8 +130,10 @@ impl Fleet {
                     });
                     let kept = match &default {
                         Ok(kept) => *kept,
-                        Err(Obstacle::Tangled | Obstacle::Damaged) => newest.expect("there is a tail"),
-                        Err(Obstacle::Unheld) => {
+                        Err(Obstacle::Tangled | Obstacle::Damaged) if may_choose => {
+                            newest.expect("there is a tail")
+                        }
+                        Err(Obstacle::Unheld) if may_choose => {
                             dispute.options().last().expect("there is an earlier version")
                         }
                         Err(Obstacle::Silent(_) | Obstacle::Unread(_)) => continue,

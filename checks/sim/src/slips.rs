@@ -223,6 +223,10 @@ impl Fleet {
         let disks = self.assert_kept(&hosts, &disks);
         self.start_on(&replicas, &right);
         self.start_on(&hosts, &disks);
+        // The hosts have heard entries that only the old ledger had, so to them the right one has gone back too.
+        // A tenant that had a commit under way when they stopped then waits for the operator.
+        self.run_for(LOG_EMPTIED);
+        self.reinstate_by_default();
     }
 
     /// A host and a replica get each other's disks.
