@@ -2,7 +2,7 @@
 
 One page for each design decision: the problem, the options with their numbers, why one won, and the guesses that were wrong. Pages
 are written at the time and kept as they were, so their figures and commits are of that time. [The docs](../README.md#documentation) say
-what is true now, and [the architecture page](../docs/internals/architecture.md#the-rules) states the rules R1 to R35.
+what is true now, and [the architecture page](../docs/internals/architecture.md#the-rules) states the numbered rules.
 
 ## The chain and the write path
 
@@ -27,6 +27,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [background-io](background-io.md) | Checkpoints, cleaning and removals work in small steps, so that syncs do not queue behind them |
 | [links-and-memory](links-and-memory.md) | No huge pages, and no paced congestion control between nodes |
 | [region-syncs](region-syncs.md) | A sync for each region, not `syncfs`. Replaced by the host's log |
+| [narrow-links](narrow-links.md) | Cargo has a budget from what each link delivers, and a full link carries only the newest anchors |
 
 ## The region
 
@@ -89,6 +90,9 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [archives-in-the-ledger](archives-in-the-ledger.md) | The ledger, and not the hosts, remembers which archivers run and how far each archive has come |
 | [taking a drain back](taking-a-drain-back.md) | A tenant whose fence is late goes on under its old generation |
 | [warrants](warrants.md) | Only a machine that an operator has appointed replaces a replica |
+| [witness-lanes](witness-lanes.md) | A witness keeps its second sync, since one cannot notice a lost flush. Each append has files of its own |
+| [noticed-rewinds](noticed-rewinds.md) | A ledger that lacks an entry which a host has heard forces itself, and only once |
+| [ledger-ids](ledger-ids.md) | Each ledger has an id in its certificates, and every later machine needs a warrant |
 
 ## Records and files
 
@@ -117,6 +121,8 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [subscribers-and-gaps](subscribers-and-gaps.md) | A subscriber that may have missed a message is closed |
 | [lua-libraries](lua-libraries.md) | Lua's libraries are our own, on `rilua`'s machine |
 | [forced-charges](forced-charges.md) | Which charges of memory are forced, and what bounds each |
+| [s3-calls-run-once](s3-calls-run-once.md) | Each S3 write stores its SDK's id, so that a repeat gets the first answer |
+| [keeping-pace-with-dead-data](keeping-pace-with-dead-data.md) | Bulk writers wait while the sweep of dead data is behind. Larger steps failed |
 
 ## Programs
 
@@ -137,6 +143,9 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [exec-restart-and-names](exec-restart-and-names.md) | Jobs are forked inside the sandbox, a restart waits at the gate, and each name has a loopback address |
 | [breaking-early-answers](breaking-early-answers.md) | What was tried against early answers, jobs, restarts and names, and what held |
 | [volume-fixes-cost](volume-fixes-cost.md) | What the fixes of volumes in 0.5.0 cost |
+| [a-filesystem-for-the-secret](a-filesystem-for-the-secret.md) | A run's secret lies on a filesystem that the sandbox leaves out |
+| [a-jobs-status](a-jobs-status.md) | A job's status is 0 only on proof |
+| [one-way-to-kill](one-way-to-kill.md) | A run stops processes, resets their sockets, and only then kills them |
 
 ## Operating
 
@@ -157,6 +166,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [local-fleet](local-fleet.md) | How `keelbox dev` reserves ports and leaves no orphans |
 | [late-orders](late-orders.md) | An order acts at most once, and never over a later one |
 | [archive-manifests](archive-manifests.md) | What a model of the archive's manifests showed |
+| [reserving-ids](reserving-ids.md) | A clone's id is reserved in the ledger before it writes a byte |
 
 ## Checking
 

@@ -7,11 +7,11 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | Bug | What happened | State |
 |---|---|---|
 | [B1](B1-move-closes-a-large-pipeline.md) | A move closed a relayed pipeline of large values | fixed |
-| [B2](B2-sigterm-closes-amid-a-pipeline.md) | SIGTERM closed in the middle of a pipeline | fixed in part; the rest is open |
+| [B2](B2-sigterm-closes-amid-a-pipeline.md) | SIGTERM closed in the middle of a pipeline | fixed in part; the rest is a limit |
 | [B3](B3-failover-closes-a-deep-pipeline.md) | A failover closed a deep pipeline | fixed |
-| [B4](B4-woken-host-runs-an-abandoned-write.md) | A host that woke ran a write that its client had given up | fixed in part; the rest is open |
+| [B4](B4-woken-host-runs-an-abandoned-write.md) | A host that woke ran a write that its client had given up | fixed in part; the rest is a limit |
 | [B5](B5-reads-trail-a-write.md) | One stall made redis-py repeat a slow pipeline | fixed |
-| [B6](B6-writes-behind-a-first-tryagain.md) | Writes ran behind a first `TRYAGAIN` | fixed in part; the rest is open |
+| [B6](B6-writes-behind-a-first-tryagain.md) | Writes ran behind a first `TRYAGAIN` | fixed in part; the rest is a limit |
 | [B7](B7-ioredis-loses-its-watch.md) | A close let ioredis run a transaction without its `WATCH` | fixed in part; the rest is a limit |
 | [B8](B8-exec-after-a-failed-watch.md) | `EXEC` ran after a `WATCH` that was too large | fixed |
 | [B9](B9-django-redis-loses-increments.md) | django-redis lost increments | fixed |
@@ -40,11 +40,12 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B32](B32-new-file-is-dated-early.md) | A new file was dated before an earlier write | fixed |
 | [B33](B33-two-histories.md) | Two histories of one group matched | fixed in part; the rest is a limit |
 | [B34](B34-lone-replica-cuts-its-log.md) | A lone replica took damage for a torn tail | fixed |
-| [B35](B35-running-host-erases-foreign-log.md) | A running host erased another fleet's log | fixed in part; the rest is open |
+| [B35](B35-running-host-erases-foreign-log.md) | A running host erased another fleet's log | fixed in part; the rest is a limit |
 | [B36](B36-zeroed-log-header.md) | Nine zeroed bytes hid a whole log file | fixed |
 | [B37](B37-damaged-keys-in-the-log.md) | Damaged keys made a host's own disk another fleet's | fixed |
 | [B38](B38-btrfs-healing-beside-a-reader.md) | On btrfs, healing beside a reader zeroed good blocks | fixed |
 | [B39](B39-long-log-file-on-a-host.md) | # B39, on a host: a damaged length had a log file read whole | fixed |
+| [B39](B39-long-file-on-a-replica.md) | A damaged length aborted a replica | fixed |
 | [B40](B40-time-goes-back.md) | `TIME` went back | fixed |
 | [B41](B41-hung-mirror-delays-heads.md) | A hung mirror kept heads from the healthy one | fixed |
 | [B42](B42-heads-saved-late.md) | A host that was killed had not saved its newest head | fixed |
@@ -57,7 +58,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B49](B49-revoke-takes-the-last-copy.md) | `host revoke` took a tenant's only copy | fixed |
 | [B50](B50-replayed-logins-are-billed.md) | A relay's logins were billed | fixed |
 | [B51](B51-overlapping-usage.md) | Overlapping runs of `usage` billed twice | fixed |
-| [B52](B52-lost-tenant-is-denied.md) | A tenant that the ledger had lost was denied | fixed in part; the rest is open |
+| [B52](B52-lost-tenant-is-denied.md) | A tenant that the ledger had lost was denied | fixed in part; the rest is a limit |
 | [B53](B53-upgrade-refuses-a-reinstated-tenant.md) | The upgrade refused a tenant that 0.3.0 had reinstated | fixed |
 | [B54](B54-anchors-outlive-fences.md) | `audit` broke when anchors outlived fences | fixed |
 | [B55](B55-rewind-past-expired-fences.md) | A rewind past expired fences, and lost revocations | fixed |
@@ -91,7 +92,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B83](B83-backlog-on-slow-links.md) | A backlog never crossed slow links | fixed |
 | [B84](B84-the-first-group-stops-other-groups.md) | The first group stopped other groups | fixed in part; the rest is open |
 | [B85](B85-hosts-ignore-a-drain.md) | Hosts ignored a drain after a reinstatement | fixed |
-| [B86](B86-lost-fences-refuse-a-tenant.md) | A lost file of fences refused a healthy tenant | fixed in part; the rest is open |
+| [B86](B86-lost-fences-refuse-a-tenant.md) | A lost file of fences refused a healthy tenant | fixed in part; the rest is a limit |
 | [B87](B87-stalled-tenant-pages-nobody.md) | A tenant whose writes all stalled paged nobody | fixed |
 | [B88](B88-flood-starves-old-strangers.md) | A flood starved other strangers, and a tenant through them | fixed |
 | [B89](B89-unread-replies-lock-neighbours-out.md) | Unread replies locked neighbours out | fixed |
@@ -160,7 +161,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B159](B159-the-tail-of-a-backed-up-pipeline.md) | A host that woke ran the tail of a pipeline that had been given up | fixed |
 | [B160](B160-reused-name-revives-a-tenant.md) | A name that was often reused brings a deleted tenant back | fixed |
 | [B161](B161-old-usage-file-raises-a-bill.md) | A `usage` file in the old format raises a bill | fixed |
-| [B162](B162-long-branch-looks-like-a-fork.md) | A branch of over 128 fences looks like a fork | open |
+| [B162](B162-long-branch-looks-like-a-fork.md) | A branch of over 128 fences looks like a fork | a limit |
 | [B170](B170-output-to-a-vanished-peer-exits-0.md) | A run exited 0 though its output to a vanished peer was dropped | fixed |
 | [B171](B171-a-move-fails-s3-requests.md) | A planned move gave S3 requests a 503 | fixed |
 | [B172](B172-s5cmd-empties-a-folder.md) | `s5cmd sync --delete` empties its folder when a listing fails | not a fault |
@@ -215,7 +216,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B256](B256-a-lost-clone-stops-a-takeover.md) | Beside a mirror's lost clone, a cut-off owner is not taken over | fixed |
 | [B260](B260-descriptors-on-their-way.md) | One stalled run kept the same user's other runs from starting | fixed |
 | [B261](B261-folders-changed-their-numbers.md) | Folders outside the volume got a new inode number twice a second | fixed |
-| [B262](B262-munmap-on-older-kernels.md) | Before Linux 6.16, a later call could pass the stores of a `munmap` | fixed in part; the rest is open |
+| [B262](B262-munmap-on-older-kernels.md) | Before Linux 6.16, a later call could pass the stores of a `munmap` | fixed in part; the rest is a limit |
 | [B263](B263-output-to-dev-tty.md) | Output to `/dev/tty` was dropped once a program had redirected its streams | fixed |
 | [B264](B264-exec-beside-a-refused-write.md) | On Linux 6.12, an `exec` beside a refused write stopped the run for good | fixed |
 | [B265](B265-replaced-file-in-a-user-namespace.md) | In a user namespace, a file that is replaced beside a mount never shows | fixed |
@@ -250,7 +251,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B318](B318-a-pause-put-the-time-ahead.md) | A pause could put a lone replica's time ahead | fixed |
 | [B319](B319-a-relay-finds-the-heir-late.md) | A relay could reach a crowded host's heir after most idle tenants had been taken | fixed |
 | [B320](B320-emptied-witness-files-pass-for-whole.md) | A witness's files that have lost their ends pass for whole | fixed |
-| [B321](B321-locks-pass-the-gate.md) | A program's locks on the machine's files show before the gate | fixed in part; the rest is open |
+| [B321](B321-locks-pass-the-gate.md) | A program's locks on the machine's files show before the gate | fixed in part; the rest is a limit |
 | [B322](B322-a-relay-bills-nothing-that-it-drops.md) | Bytes that a relay does not pass on are not billed | fixed |
 | [B323](B323-odd-logins-leave-a-client-astray.md) | After some refused logins for another tenant, writes land on the first | fixed |
 | [B324](B324-the-scrub-excused-a-slow-disk.md) | The scrub's reads excused a slow disk | fixed |
@@ -274,7 +275,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B492](B492-the-control-socket-tells-of-an-end.md) | The control socket told of a program's end before the gate | fixed |
 | [B493](B493-a-subscriber-leaves-before-the-gate.md) | A subscriber's leaving showed before the gate | fixed |
 | [B494](B494-a-killed-job-loses-its-status.md) | A job that the program's end killed could lose its status | fixed |
-| [B495](B495-a-jobs-cut-output-looks-whole.md) | A job's output was cut, and its status was 0 | fixed in part; the rest is open |
+| [B495](B495-a-jobs-cut-output-looks-whole.md) | A job's output was cut, and its status was 0 | fixed |
 | [B496](B496-bytes-for-a-lost-link-give-0.md) | Bytes for a linked run that was killed were dropped, with status 0 | fixed |
 | [B500](B500-room-to-grow-was-kept-twice.md) | A host with volumes open refused moves that fitted | fixed |
 | [B501](B501-starved-hosts-fenced-tenants.md) | Starved hosts once fenced 242 tenants, and 67 writes got `UNKNOWN` | open |
@@ -283,7 +284,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B531](B531-a-starved-roll-gave-unknown.md) | A rolling upgrade on a starved machine gave a write `UNKNOWN` | fixed |
 | [B560](B560-a-begun-write-was-given-up.md) | A half-closed S3 client got 503 for a write that took effect | fixed |
 | [B590](B590-a-recovery-took-the-wrong-point.md) | A recovery took the wrong point | fixed |
-| [B591](B591-a-point-once-lacked-a-write.md) | A point once lacked a write that was acknowledged just before its time | fixed in part; the rest is open |
+| [B591](B591-a-point-once-lacked-a-write.md) | A point once lacked a write that was acknowledged just before its time | fixed in part; the rest is a limit |
 | [B592](B592-a-failed-recovery-left-files.md) | A failed recovery left its files until the host restarted | fixed |
 | [B593](B593-a-paused-owner-outlasted-the-ledger.md) | An owner that was paused across the ledger's loss acknowledged a write that was then lost | fixed in part; the rest is a limit |
 | [B594](B594-a-mirror-counted-without-its-heads.md) | A mirror counted after a move that it could not save | fixed |
@@ -292,12 +293,12 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B597](B597-an-upload-timed-out-in-a-stop.md) | A large upload once timed out as a starved host stopped | open |
 | [B600](B600-a-job-takes-half-its-input-for-whole.md) | A job took half its input for the whole | fixed |
 | [B601](B601-bytes-for-a-refused-link-give-0.md) | Bytes for a link that reached no program were dropped, with status 0 | fixed |
-| [B602](B602-a-failed-deploy-of-a-worker-gives-0.md) | `keelbox restart` gave 0 for a worker that died at its start | fixed in part; the rest is open |
+| [B602](B602-a-failed-deploy-of-a-worker-gives-0.md) | `keelbox restart` gave 0 for a worker that died at its start | fixed in part; the rest is a limit |
 | [B603](B603-force-and-give-up-name-each-other.md) | `ledger force` and `ledger give-up` sent the operator to each other | fixed |
 | [B604](B604-a-reload-kills-a-restarting-run.md) | A signal to reload killed a run that was starting afresh | fixed |
 | [B620](B620-a-simulated-cell-of-900-tenants.md) | A simulated cell of 900 tenants lost touch with a healthy ledger | fixed |
 | [B630](B630-an-idle-tenant-stayed-with-a-dead-clone.md) | An idle tenant stayed with a dead clone for minutes | fixed in part; the rest is open |
-| [B631](B631-audit-forgets-who-ordered-a-lost-change.md) | After a reinstatement, `audit` does not say who ordered the changes that the ledger had lost | fixed in part; the rest is open |
+| [B631](B631-audit-forgets-who-ordered-a-lost-change.md) | After a reinstatement, `audit` does not say who ordered the changes that the ledger had lost | fixed in part; the rest is a limit |
 | [B640](B640-the-first-group-held-revocations-up.md) | With the first group down, a healthy group's secrets could not be taken back | fixed |
 | [B641](B641-a-viewer-could-stop-writes.md) | A viewer could stop a tenant's writes | fixed |
 | [B650](B650-a-rotation-gave-a-reinstated-secret.md) | `rotate-secret` could exit 0 with a secret that was already out | fixed |
@@ -318,7 +319,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B695](B695-a-repeated-clone-needed-its-source.md) | A repeated clone failed once its source was deleted | fixed |
 | [B710](B710-an-older-head-passed-for-a-change.md) | A tenant's change could take an older head for its result | fixed |
 | [B711](B711-a-long-secret-made-a-host-panic.md) | An order with a long secret made a host panic | fixed |
-| [B730](B730-an-old-note-covered-unsynced-bytes.md) | An old note passed healed, unsynced bytes as durable | fixed in part; the rest is open |
+| [B730](B730-an-old-note-covered-unsynced-bytes.md) | An old note passed healed, unsynced bytes as durable | fixed in part; the rest is a limit |
 | [B735](B735-forbidden-after-the-change-was-made.md) | An administrator that was revoked amid a change got `forbidden`, though the change was made | fixed |
 | [B740](B740-a-printed-location-lost-its-space.md) | An archive's printed location could name another prefix | fixed |
 | [B741](B741-a-new-group-waits-after-one-lost-disk.md) | A new ledger group waited for the operator after one lost disk | fixed in part; the rest is open |
@@ -360,11 +361,11 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B836](B836-a-url-in-a-header-escaped-its-limits.md) | A presigned URL, sent as a header, outlasted its limits | fixed |
 | [B837](B837-a-revoked-subscriber-went-on-hearing.md) | A revoked subscriber went on hearing | fixed |
 | [B838](B838-starting-replicas-had-no-roster.md) | Starting replicas obeyed a revoked operator, and refused an issued one | fixed |
-| [B839](B839-revoked-operators-spares.md) | A revoked operator's spare bundles shut the real replicas out | fixed in part; the rest is open |
+| [B839](B839-revoked-operators-spares.md) | A revoked operator's spare bundles shut the real replicas out | fixed |
 | [B840](B840-a-recovered-fleet-let-the-revoked-in.md) | A recovered fleet let a revoked operator in, and served a suspended tenant | fixed |
 | [B841](B841-with-issued-spares-an-operator.md) | `--with-issued` spared another operator | fixed |
 | [B842](B842-a-cut-off-host-finished-a-download.md) | A host that was cut off sent a whole download after a revocation | fixed |
-| [B843](B843-a-program-read-its-secret-file.md) | A program could read its `--secret-file` | fixed in part; the rest is open |
+| [B843](B843-a-program-read-its-secret-file.md) | A program could read its `--secret-file` | fixed |
 | [B844](B844-tenants-pages-shared-an-origin.md) | Tenants' pages shared cookies and storage | fixed |
 | [B845](B845-long-secret-aborts-hosts.md) | A creation with a long secret aborted every host | fixed |
 | [B846](B846-a-publishing-script-passed-the-cap.md) | A script that published in a loop passed `--memory` | fixed |
@@ -400,7 +401,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B876](B876-a-run-exited-0-though-its-writes-to-the-records-were-dropped.md) | A run exited 0 though its writes to the records were dropped | fixed |
 | [B877](B877-a-restart-cut-an-answer-that-looked-whole.md) | A restart cut an answer that looked whole | fixed |
 | [B878](B878-an-overtaken-deploy-reported-success.md) | An overtaken deploy reported success | fixed |
-| [B879](B879-a-signal-fails-an-unlock.md) | A signal fails an unlock | open |
+| [B879](B879-a-signal-fails-an-unlock.md) | A signal fails an unlock | a limit |
 | [B880](B880-can-stop-said-yes-and-writes-stopped.md) | `can-stop` said yes, and the stop halted all writes | fixed |
 | [B881](B881-a-cut-off-replica-looked-well.md) | A replica that reached no peer looked well | fixed |
 | [B882](B882-hosts-failed-health-while-they-served.md) | With no leader, hosts that served failed `/health` | fixed |
@@ -412,11 +413,11 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B888](B888-a-forcing-was-dated-1970.md) | A forcing was dated 1970 | fixed |
 | [B889](B889-show-called-damaged-copies-whole.md) | `tenant show` called damaged copies whole | fixed |
 | [B890](B890-status-called-a-finished-upgrade-unfinished.md) | `status` called a finished upgrade unfinished | fixed |
-| [B891](B891-usage-hid-a-silent-host.md) | `usage` and `status` hid a silent host that had joined later | fixed in part; the rest is open |
+| [B891](B891-usage-hid-a-silent-host.md) | `usage` and `status` hid a silent host that had joined later | fixed |
 | [B892](B892-bills-were-too-high.md) | Bills were too high | fixed |
 | [B893](B893-once-passed-without-refused-tenants.md) | `archive run --once` exited 0 without refused tenants' writes | fixed |
 | [B894](B894-the-archives-lag-is-too-low.md) | The archive's lag was too low after a move | fixed |
-| [B895](B895-recovered-keys-ended-late.md) | Recovered keys ended up to 8 s late | fixed in part; the rest is open |
+| [B895](B895-recovered-keys-ended-late.md) | Recovered keys ended up to 8 s late | fixed in part; the rest is a limit |
 | [B896](B896-replacing-a-replica-shut-out-its-sibling.md) | Replacing a replica shut out a healthy machine of the same name | fixed |
 | [B897](B897-a-full-ledger-spent-its-reserve-on-fences.md) | A full ledger spent its reserve on fences | fixed |
 | [B898](B898-one-full-replica-deadlocked-its-group.md) | One replica that restarted on a full disk deadlocked its group | fixed |
@@ -435,9 +436,9 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B911](B911-a-runaway-script-held-the-long-thread.md) | A runaway script ran for 14 s, and failed a neighbour's writes | fixed |
 | [B912](B912-leaked-connections-stop-a-neighbour.md) | Leaked connections stopped a neighbour's writes | fixed |
 | [B913](B913-job-workers-end-at-a-failover.md) | Job workers take the errors of a failover for fatal | fixed in part; the rest is open |
-| [B914](B914-noscript-for-ever.md) | `NOSCRIPT` for a script that the connection had sent | fixed in part; the rest is open |
+| [B914](B914-noscript-for-ever.md) | `NOSCRIPT` for a script that the connection had sent | fixed in part; the rest is a limit |
 | [B915](B915-quota-stays-used.md) | Quota stayed used after a client left, or a move met a batch delete | fixed |
-| [B916](B916-tryagain-for-ever.md) | Work that could never fit got `TRYAGAIN` for ever | fixed in part; the rest is open |
+| [B916](B916-tryagain-for-ever.md) | Work that could never fit got `TRYAGAIN` for ever | fixed in part; the rest is a limit |
 | [B917](B917-two-large-scripts-never-succeed.md) | Two large scripts in one transaction never succeeded | fixed |
 | [B918](B918-a-short-pause-killed-an-idle-program.md) | A short pause killed an idle program | fixed |
 | [B919](B919-planned-changes-failed-a-program.md) | Planned changes failed a program | fixed in part; the rest is open |
@@ -457,7 +458,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B933](B933-late-blmpop-takes-all.md) | A late `BLMPOP` took all from earlier waiters | fixed |
 | [B934](B934-hexadecimal-time-out.md) | A blocking time-out in hexadecimal was refused | fixed |
 | [B935](B935-a-fresh-start-forgot-nohup.md) | A fresh start forgot `nohup` | fixed |
-| [B936](B936-a-deletion-leaves-its-last-writes-out.md) | A deletion leaves its last writes out of a running archive | fixed in part; the rest is open |
+| [B936](B936-a-deletion-leaves-its-last-writes-out.md) | A deletion leaves its last writes out of a running archive | fixed |
 | [B937](B937-a-plain-revocation-ended-a-new-administrator.md) | A plain revocation ended an administrator that had just been issued | fixed |
 | [B938](B938-create-took-a-drained-host.md) | `create --host` took a drained host | fixed |
 | [B939](B939-sigterm-cut-an-api-request.md) | SIGTERM cut an API request that made headway | fixed |
@@ -466,12 +467,12 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1001](B1001-forcing-lost-a-new-tenant.md) | Forcing lost a tenant that had just been created | fixed |
 | [B1002](B1002-a-failed-mark-passed-for-written.md) | A mark of loss that had failed passed for written | fixed |
 | [B1003](B1003-a-host-inspected-an-unchecked-head.md) | A host inspected a head that it had not checked | fixed |
-| [B1004](B1004-a-replacement-gets-no-trail.md) | A replica that is replaced gets no trail | open |
+| [B1004](B1004-a-replacement-gets-no-trail.md) | A replica that is replaced gets no trail | fixed |
 | [B1005](B1005-a-known-rewind-did-not-wait-for-holders.md) | A host that knew of a rewind did not wait for the holders | fixed |
 | [B1006](B1006-a-slow-disk-hid-every-stamp.md) | A slow disk hid every stamp | fixed |
 | [B1007](B1007-a-fence-hides-earlier-stamps.md) | A fence that is made while the holders are down hides their stamps | fixed |
 | [B1010](B1010-held-replies-renew-at-the-conversation.md) | A reply behind a time-out still doubled a pipeline's wait | fixed |
-| [B1011](B1011-a-slow-read-renews-a-pipeline.md) | A slow read lets a pipeline outlast a single time-out | fixed in part; the rest is open |
+| [B1011](B1011-a-slow-read-renews-a-pipeline.md) | A slow read lets a pipeline outlast a single time-out | fixed in part; the rest is a limit |
 | [B1020](B1020-an-abandoned-host-resume-undid-a-drain.md) | An abandoned `resume` of a host undid a later drain | fixed |
 | [B1021](B1021-a-recovered-fleet-had-an-unlisted-operator.md) | A recovered fleet had an operator that it did not list | fixed |
 | [B1022](B1022-a-time-out-in-doubt-said-forbidden.md) | A time-out in doubt could say `forbidden` | fixed |
@@ -512,24 +513,24 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1100](B1100-a-virtual-hosted-listing-looked-empty.md) | A listing with its bucket in the host's name got the list of buckets | fixed |
 | [B1101](B1101-a-reader-could-evict-a-run.md) | A read-only client could end a run's connection | fixed |
 | [B1102](B1102-held-reads-renew-a-stalled-pipeline.md) | Reads behind a stalled write doubled a pipeline's wait | fixed |
-| [B1103](B1103-a-reads-date-is-after-a-write-that-it-missed.md) | A read's `Date` was after a write that it had missed | fixed in part; the rest is open |
+| [B1103](B1103-a-reads-date-is-after-a-write-that-it-missed.md) | A read's `Date` was after a write that it had missed | fixed |
 | [B1104](B1104-a-close-hides-behind-other-bytes.md) | The API missed a close behind other bytes | fixed |
 | [B1105](B1105-notes-of-reads-pass-the-memory-cap.md) | The notes of reads took a host past its memory cap | fixed |
 | [B1106](B1106-a-move-beside-s3-writes-deadlocks-the-host.md) | A move beside S3 writes deadlocked the host | fixed |
 | [B1120](B1120-a-typed-password-was-shown.md) | A typed password was shown | fixed |
 | [B1121](B1121-an-early-ctrl-d-became-a-nul.md) | An early Ctrl-D became a NUL | fixed |
-| [B1122](B1122-stalled-links-took-much-memory.md) | Stalled links took much memory | fixed in part; the rest is open |
+| [B1122](B1122-stalled-links-took-much-memory.md) | Stalled links took much memory | fixed in part; the rest is a limit |
 | [B1123](B1123-the-postgresql-recipe-needed-no-password.md) | The PostgreSQL recipe needed no password | fixed |
 | [B1124](B1124-a-run-broke-another-programs-password-prompt.md) | A run broke another program's prompt for a password | fixed |
-| [B1125](B1125-a-restart-reset-a-whole-answer.md) | A restart reset a whole answer | fixed in part; the rest is open |
+| [B1125](B1125-a-restart-reset-a-whole-answer.md) | A restart reset a whole answer | fixed in part; the rest is a limit |
 | [B1126](B1126-a-fresh-start-lost-relative-flags.md) | A fresh start lost the files of relative flags | fixed |
 | [B1127](B1127-a-linked-secret-made-a-deploy-run-old-code.md) | A linked secret made a deploy run the old code | fixed |
-| [B1128](B1128-a-run-exited-125-though-every-reply-was-read.md) | A run exited 125 though its program had read every reply | fixed in part; the rest is open |
+| [B1128](B1128-a-run-exited-125-though-every-reply-was-read.md) | A run exited 125 though its program had read every reply | fixed in part; the rest is a limit |
 | [B1140](B1140-a-resumed-coroutine-lost-its-locals.md) | A resumed coroutine lost its locals | fixed |
 | [B1141](B1141-similar-long-keys-make-a-table-slow.md) | Similar long keys make a Lua table slow | fixed |
 | [B1142](B1142-a-flat-script-was-called-nested.md) | A flat script was called "nested too deeply" | fixed |
 | [B1160](B1160-virtual-hosted-request-reached-another-bucket.md) | A request with its bucket in the host's name reached another bucket | fixed |
-| [B1161](B1161-a-version-2-url-drops-its-limits.md) | A presigned URL of version 2 drops its limits | open |
+| [B1161](B1161-a-version-2-url-drops-its-limits.md) | A presigned URL of version 2 drops its limits | fixed |
 | [B1162](B1162-stopping-host-failed-an-s3-read.md) | A stopping host answered an S3 read with 503 | fixed |
 | [B1163](B1163-a-reused-name-forgets-its-idempotency-key.md) | A reused name forgets its idempotency key | fixed |
 | [B1164](B1164-revoking-an-operator-asks-no-choice.md) | Revoking an operator asks no choice about what it issued | fixed |
@@ -537,7 +538,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1166](B1166-fewer-copies-stop-an-older-administrator.md) | After `copies` is lowered, an older administrator's file creates no tenant | fixed |
 | [B1167](B1167-a-named-zone-is-taken-for-none.md) | A time with a named zone is said to name none | fixed |
 | [B1200](B1200-a-new-tenants-owner-had-not-synced-its-creation.md) | A new tenant's owner had not synced its creation | fixed |
-| [B1201](B1201-unreadable-files-passed-for-examined.md) | Files that could not be read passed for examined | fixed in part; the rest is open |
+| [B1201](B1201-unreadable-files-passed-for-examined.md) | Files that could not be read passed for examined | fixed in part; the rest is a limit |
 | [B1220](B1220-two-stories-with-thin-margins.md) | Two of the simulator's stories failed on some schedules | open |
 | [B1240](B1240-a-secret-changed-the-files-around-it.md) | `--secret-file` changed how the files around it were shown | fixed |
 | [B1241](B1241-a-restart-ran-the-old-release.md) | A restart right after a deploy ran the old release | fixed |
@@ -566,32 +567,32 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1289](B1289-sign-ups-went-to-full-hosts.md) | Sign-ups went to hosts with full disks | fixed |
 | [B1290](B1290-another-operator-used-the-spares-up.md) | A replica could not be replaced once another operator had used its spares up | fixed |
 | [B1300](B1300-backup-deadlocked-the-host.md) | A backup beside a program deadlocked the host | fixed |
-| [B1301](B1301-pop-passed-over-a-key-with-elements.md) | `BLPOP` passed over a key that had an element | fixed in part; the rest is open |
+| [B1301](B1301-pop-passed-over-a-key-with-elements.md) | `BLPOP` passed over a key that had an element | fixed |
 | [B1302](B1302-date-of-a-read-was-not-noted.md) | A read's `Date` matched a later upload | fixed |
 | [B1303](B1303-deleted-objects-files-can-linger.md) | A deleted object's files can linger after a new generation | not a fault |
 | [B1304](B1304-btrfs-with-room-is-called-full.md) | A btrfs with room is called full beside a scratch file | fixed |
 | [B1320](B1320-key-expires-before-the-time-told.md) | A key expired inside the script that dated it by `TIME` | fixed |
 | [B1321](B1321-refused-login-forgotten-at-a-resumption.md) | A refused login was forgotten after a resumption | fixed |
-| [B1322](B1322-move-brings-a-flushed-script-back.md) | A move brought a flushed script back | fixed in part; the rest is open |
+| [B1322](B1322-move-brings-a-flushed-script-back.md) | A move brought a flushed script back | fixed in part; the rest is a limit |
 | [B1323](B1323-unsubscribe-confirmed-past-a-gap.md) | `UNSUBSCRIBE` was confirmed past a dropped message | fixed |
 | [B1324](B1324-error-of-a-handler-raised-again.md) | An `xpcall` handler's error was raised again | fixed |
 | [B1325](B1325-woken-client-passes-over-a-wrong-type.md) | A woken client passed over a key of the wrong type | fixed |
 | [B1326](B1326-length-of-an-unpacked-array-with-nil.md) | An unpacked array with a nil had another length than in Valkey | fixed |
 | [B1327](B1327-test-wrote-before-its-client-waited.md) | A test wrote before its client had begun to wait | fixed |
 | [B1328](B1328-move-stalls-behind-a-transaction.md) | A move stalled behind a transaction that had ended | fixed |
-| [B1400](B1400-a-plain-election-makes-a-deletion-need-a-waiver.md) | After a plain election, a deletion needs `--without` | open |
-| [B1401](B1401-an-owner-does-not-ask-its-stand-in.md) | An owner serves a tenant before its stand-in says that it was suspended | fixed in part; the rest is open |
-| [B1402](B1402-a-write-in-doubt-forked-a-tenant.md) | A write in doubt forked a tenant that had lost nothing | fixed in part; the rest is open |
+| [B1400](B1400-a-plain-election-makes-a-deletion-need-a-waiver.md) | After a plain election, a deletion needs `--without` | fixed |
+| [B1401](B1401-an-owner-does-not-ask-its-stand-in.md) | An owner serves a tenant before its stand-in says that it was suspended | fixed in part; the rest is a limit |
+| [B1402](B1402-a-write-in-doubt-forked-a-tenant.md) | A write in doubt forked a tenant that had lost nothing | fixed |
 | [B1403](B1403-a-deletion-took-a-reinstated-tombstone.md) | A deletion took a reinstated tombstone for its own | fixed |
 | [B1420](B1420-a-stop-repeated-an-event-loops-write.md) | A stop made a busy ioredis repeat a write | fixed |
 | [B1421](B1421-a-paused-run-made-an-abandoned-write.md) | A paused run made a write that its program had given up | fixed |
 | [B1422](B1422-a-relay-noticed-no-freeze.md) | A host that only relayed noticed no freeze | fixed |
 | [B1423](B1423-a-slow-move-gave-unknown.md) | A slow move gave relayed writers `UNKNOWN` | fixed |
-| [B1440](B1440-a-moved-secret-was-readable.md) | A secret was readable once it had been moved | fixed in part; the rest is open |
+| [B1440](B1440-a-moved-secret-was-readable.md) | A secret was readable once it had been moved | fixed |
 | [B1441](B1441-a-listing-kept-an-entrys-old-type.md) | A listing kept an entry's old type | fixed |
-| [B1442](B1442-own-files-of-another-group-were-frozen.md) | A run without root could not change its own files of another group | fixed in part; the rest is open |
+| [B1442](B1442-own-files-of-another-group-were-frozen.md) | A run without root could not change its own files of another group | fixed in part; the rest is a limit |
 | [B1443](B1443-a-large-store-waits-beside-dead-bytes.md) | Stores through a mapping wait for room that cleaning could make | fixed |
-| [B1444](B1444-a-whole-job-exits-137.md) | A job exits 137 though its lent output is whole | fixed in part; the rest is open |
+| [B1444](B1444-a-whole-job-exits-137.md) | A job exits 137 though its lent output is whole | fixed |
 | [B1460](B1460-a-repeated-recovery-mixed-two-times.md) | A repeat of an interrupted recovery mixed two times | fixed |
 | [B1461](B1461-a-paused-target-revived-expired-keys.md) | An export to a paused server revived expired keys | fixed |
 | [B1462](B1462-can-stop-ignored-a-group-that-was-about-to-be-taken.md) | `can-stop` ignored a group that was about to be taken | fixed |
@@ -600,15 +601,15 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1465](B1465-the-api-could-not-skip-the-archive.md) | The API could not delete a tenant that the archiver could not store | fixed |
 | [B1466](B1466-false-clocks-could-backdate-a-point.md) | False clocks could have a later point chosen for a time | fixed |
 | [B1467](B1467-the-archiver-needed-the-first-group.md) | The archiver needed the first group to hear every host | fixed |
-| [B1468](B1468-two-archives-with-one-url-passed-for-one.md) | Two archives with one URL passed for one | fixed in part; the rest is open |
+| [B1468](B1468-two-archives-with-one-url-passed-for-one.md) | Two archives with one URL passed for one | fixed |
 | [B1469](B1469-a-hyphen-was-taken-for-an-offset.md) | A time with a hyphen was taken for an offset | fixed |
 | [B1470](B1470-an-import-from-a-new-replica-copied-nothing.md) | An import from a new replica copied nothing | fixed |
 | [B1471](B1471-a-copy-did-not-ride-out-a-lost-host.md) | An import did not ride out a host that was cut off | fixed |
-| [B1475](B1475-can-stop-misses-a-broken-link-during-an-upgrade.md) | `can-stop` misses a host's broken link during an upgrade | fixed in part; the rest is open |
+| [B1475](B1475-can-stop-misses-a-broken-link-during-an-upgrade.md) | `can-stop` misses a host's broken link during an upgrade | fixed |
 | [B1476](B1476-a-recovery-keeps-choosing-a-full-host.md) | A recovery keeps choosing a full host | fixed |
 | [B1480](B1480-hole-before-an-unsubscribe.md) | A planned change left a hole before an `UNSUBSCRIBE` was confirmed | fixed |
 | [B1481](B1481-hole-in-a-subscription-after-a-move.md) | A subscription made just after a move had a hole | fixed |
-| [B1482](B1482-script-in-use-is-forgotten.md) | A script in constant use was forgotten | fixed in part; the rest is open |
+| [B1482](B1482-script-in-use-is-forgotten.md) | A script in constant use was forgotten | fixed in part; the rest is a limit |
 | [B1490](B1490-draining-a-set-passed-the-limit.md) | A script that drained a set passed its limit of work | fixed |
 | [B1491](B1491-idle-connections-filled-the-share.md) | Idle read-only connections filled their tenant's share | fixed |
 | [B1492](B1492-renewed-subscription-had-a-hole.md) | A subscription that was renewed at once had a hole | fixed |
@@ -617,7 +618,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1502](B1502-audit-called-a-kept-receipt-given-up.md) | `audit` called a kept receipt given up | fixed |
 | [B1503](B1503-an-older-file-shut-out-a-healthy-machine.md) | A replacement from an older file shut out a healthy machine | fixed |
 | [B1504](B1504-a-silent-ledger-gave-a-serial-out-twice.md) | A replacement beside a silent ledger shut nobody out | fixed |
-| [B1505](B1505-a-recovered-fleet-obeys-a-replaced-machine.md) | A recovered fleet obeys a replica's replaced machine | fixed in part; the rest is open |
+| [B1505](B1505-a-recovered-fleet-obeys-a-replaced-machine.md) | A recovered fleet obeys a replica's replaced machine | fixed |
 | [B1506](B1506-a-clone-forgot-its-key-when-its-source-was-reused.md) | A repeated clone was refused once its source's name was reused | fixed |
 | [B1507](B1507-finish-named-the-wrong-machine.md) | `upgrade finish` named the wrong machine of a spread ledger | fixed |
 | [B1508](B1508-host-revoke-took-an-administrators-label.md) | `host revoke` took an administrator's label | fixed |
@@ -627,29 +628,66 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1512](B1512-overlapping-rotations-shared-a-secret.md) | Overlapping rotations gave two callers one secret | fixed |
 | [B1513](B1513-empty-replicas-never-found-a-moved-peer.md) | Replicas with empty disks never found a peer that had moved | fixed |
 | [B1514](B1514-a-returning-replica-was-excused-again-at-once.md) | A replica that returned for a moment was excused again at once | fixed |
-| [B1515](B1515-an-interrupted-clones-files-outlast-deletion.md) | An interrupted clone's files outlast the deletion of both tenants | fixed in part; the rest is open |
-| [B1600](B1600-a-mirrors-unread-log-stopped-a-tenant.md) | A mirror's unread log stopped a tenant that no rewind had touched | fixed in part; the rest is open |
+| [B1515](B1515-an-interrupted-clones-files-outlast-deletion.md) | An interrupted clone's files outlast the deletion of both tenants | fixed |
+| [B1600](B1600-a-mirrors-unread-log-stopped-a-tenant.md) | A mirror's unread log stopped a tenant that no rewind had touched | fixed |
 | [B1601](B1601-a-settled-holder-vouched-for-unread-blocks.md) | A holder that had settled one rewind vouched for unread blocks after another | fixed |
 | [B1602](B1602-a-restart-stopped-tenants-that-had-outlasted-a-rewind.md) | A restart stopped tenants that had been served through a rewind | fixed |
 | [B1620](B1620-a-key-was-gone-before-the-time-told.md) | A key was gone before the time that a script was told | fixed |
-| [B1640](B1640-a-paused-deletion-outlasted-its-hold.md) | A paused deletion outlasted its hold | fixed in part; the rest is open |
+| [B1640](B1640-a-paused-deletion-outlasted-its-hold.md) | A paused deletion outlasted its hold | fixed |
 | [B1641](B1641-counts-were-left-with-retiring-hosts.md) | Counts were left with hosts that were being retired | fixed |
-| [B1642](B1642-one-archive-hid-anothers-lag.md) | One archive hid another's lag | fixed in part; the rest is open |
+| [B1642](B1642-one-archive-hid-anothers-lag.md) | One archive hid another's lag | fixed |
 | [B1643](B1643-an-idle-tenant-with-no-point-had-no-lag.md) | An idle tenant whose points were gone had no lag | fixed |
 | [B1644](B1644-a-recovery-gave-the-names-earlier-tenant.md) | A recovery gave the name's earlier tenant | fixed |
-| [B1645](B1645-no-deletion-waited-for-a-starting-archiver.md) | No deletion waited for an archiver that could not open its archive | fixed in part; the rest is open |
+| [B1645](B1645-no-deletion-waited-for-a-starting-archiver.md) | No deletion waited for an archiver that could not open its archive | fixed |
 | [B1646](B1646-totals-fell-just-after-an-upgrade.md) | Totals fell just after an upgrade | fixed |
-| [B1647](B1647-a-sign-up-succeeded-beside-a-full-ledger.md) | A sign-up succeeded beside a full ledger | fixed in part; the rest is open |
-| [B1648](B1648-a-put-back-to-a-later-copy-is-missed.md) | A second put-back, to a later copy, is missed | open |
-| [B1660](B1660-ctrl-z-hangs-top.md) | Ctrl-Z in `top` hung the terminal | fixed in part; the rest is open |
+| [B1647](B1647-a-sign-up-succeeded-beside-a-full-ledger.md) | A sign-up succeeded beside a full ledger | fixed |
+| [B1648](B1648-a-put-back-to-a-later-copy-is-missed.md) | A second put-back, to a later copy, is missed | fixed |
+| [B1660](B1660-ctrl-z-hangs-top.md) | Ctrl-Z in `top` hung the terminal | fixed |
 | [B1661](B1661-a-killed-jobs-connection-ends-in-order.md) | A killed job's connection ended in order | fixed |
 | [B1662](B1662-a-fresh-start-loses-a-sigterm.md) | A fresh start lost a SIGTERM | fixed |
-| [B1663](B1663-a-fresh-start-cannot-read-its-files.md) | A fresh start cannot read its secret or its CA | open |
-| [B1664](B1664-a-runs-subscriber-misses-messages-after-an-upgrade.md) | A run's subscriber missed messages after an upgrade | fixed in part; the rest is open |
-| [B1665](B1665-a-job-takes-a-cut-stream-for-whole.md) | A job takes a stream that was cut inside the sandbox for a whole one | open |
-| [B1666](B1666-a-job-exits-0-though-its-bytes-were-dropped.md) | A job exits 0 though its bytes were dropped | open |
-| [B1667](B1667-ctrl-c-does-not-stop-a-script.md) | Ctrl-C does not stop the script that started a run | open |
+| [B1663](B1663-a-fresh-start-cannot-read-its-files.md) | A fresh start cannot read its secret or its CA | fixed |
+| [B1664](B1664-a-runs-subscriber-misses-messages-after-an-upgrade.md) | A run's subscriber missed messages after an upgrade | fixed |
+| [B1665](B1665-a-job-takes-a-cut-stream-for-whole.md) | A job takes a stream that was cut inside the sandbox for a whole one | fixed |
+| [B1666](B1666-a-job-exits-0-though-its-bytes-were-dropped.md) | A job exits 0 though its bytes were dropped | fixed |
+| [B1667](B1667-ctrl-c-does-not-stop-a-script.md) | Ctrl-C does not stop the script that started a run | fixed |
 | [B1680](B1680-a-flipped-bit-missed-the-values.md) | A test's flipped bit missed the values (a fault of the test) | fixed |
 | [B1700](B1700-a-bad-block-keeps-an-old-copy.md) | A bad block keeps a copy that nobody needs | open |
 | [B1701](B1701-a-lifetime-began-late-on-a-busy-machine.md) | A lifetime began 113 ms late on a busy machine | open |
 | [B1702](B1702-the-django-pages-worker-missed-its-stop.md) | The Django page's worker missed its stop | fixed |
+| [B1800](B1800-a-last-bill-vanished.md) | A last bill vanished when its name was used again | fixed |
+| [B1800](B1800-a-name-meant-an-earlier-customer.md) | A name that was used again meant an earlier customer | fixed |
+| [B1801](B1801-a-script-that-wrote-was-told-no-effect.md) | A script that wrote was told "no effect" | fixed |
+| [B1802](B1802-an-old-idempotency-key-gave-the-secret.md) | An old idempotency key still gave its tenant's secret | fixed |
+| [B1803](B1803-a-held-put-undid-a-newer-one.md) | A held `PUT` undid a newer one | fixed |
+| [B1804](B1804-an-asyncio-pipeline-ran-eleven-times.md) | A pipeline of `redis.asyncio` ran eleven times | fixed |
+| [B1805](B1805-an-import-took-a-replicas-expiry-for-writes.md) | An import took a replica's expiry for writes | fixed |
+| [B1806](B1806-dead-data-gave-oom.md) | Dead data gave `OOM` | fixed |
+| [B1807](B1807-dbsize-swept-and-blamed-the-disk.md) | `DBSIZE` swept, and then blamed the disk | fixed in part; the rest is open |
+| [B1808](B1808-an-empty-bound-deleted-members.md) | An empty bound deleted members, and groups broke no `WATCH` | fixed |
+| [B1809](B1809-mariadb-cannot-start-at-its-quota.md) | MariaDB died at its quota, and could not start again to delete anything | fixed |
+| [B1810](B1810-an-emptied-folder-stays-slow.md) | An emptied folder stayed slow to list | fixed |
+| [B1811](B1811-a-drain-named-no-cause-and-a-size-was-double.md) | A drain waited for room in silence, and a bill's size was double | fixed |
+| [B1830](B1830-an-old-copy-passed-for-current-at-another-url.md) | An old copy of an archive passed for current at another URL | fixed |
+| [B1850](B1850-a-frame-behind-the-newest-went-unmissed.md) | The loss of a witnessed frame behind the newest passed for a power cut | fixed |
+| [B1851](B1851-a-slow-disk-queued-the-notes.md) | On a slow disk, a witness's notes queued | fixed |
+| [B1890](B1890-a-host-could-get-its-own-certificate.md) | With no CAA record, a host could get its own public certificate | fixed |
+| [B1900](B1900-rclone-repeats-under-a-new-id.md) | rclone repeats an upload under a new id | a limit |
+| [B1901](B1901-deletions-passed-the-limit-of-calls.md) | Deletions could add entries for calls without limit | fixed |
+| [B1902](B1902-a-long-fallocate-could-not-be-killed.md) | A process in a long `fallocate` could not be killed | fixed |
+| [B1903](B1903-a-crash-left-half-an-fallocate.md) | A crash left the size of half an `fallocate` | fixed |
+| [B1904](B1904-a-referral-passed-for-no-caa-records.md) | A referral passed for an absence of CAA records | fixed |
+| [B1905](B1905-volumes-that-rewrote-together-were-lost.md) | Volumes that rewrote together at the quota were lost | fixed |
+| [B1910](B1910-a-rotation-uncovers-the-secret.md) | A rotation uncovered a secret that was mounted as a single file | fixed |
+| [B1911](B1911-the-secret-is-the-programs-input.md) | The secret was the program's input | fixed |
+| [B1912](B1912-a-jobs-daemon-vouches-for-cut-output.md) | A job that left a daemon got 0 for cut output | fixed in part; the rest is open |
+| [B1913](B1913-ctrl-c-crashes-a-containers-first-process.md) | Ctrl-C crashed `keelbox` as a container's first process | fixed |
+| [B1914](B1914-a-probe-of-a-port-fails-a-job.md) | A probe of a port failed a job | fixed |
+| [B1920](B1920-a-second-append-removed-a-witnesss-old-files.md) | A second append removed a witness's old files after the first had failed | fixed |
+| [B1921](B1921-an-append-counted-without-its-note.md) | A witness's append counted without its note | fixed |
+| [B1922](B1922-the-guide-called-a-run-safe-from-resends.md) | The guide called a run's program safe from resent writes | a limit |
+| [B1923](B1923-a-drain-took-its-own-booking-for-no-room.md) | A slow drain took its own booking for a lack of room | fixed |
+| [B1924](B1924-a-frame-outlasted-the-rows-that-it-relied-on.md) | A witness's frame could outlast the rows that it relied on | fixed |
+| [B1930](B1930-bulk-loads-were-refused.md) | Bulk loads by redis-py were refused halfway | fixed in part; the rest is a limit |
+| [B1931](B1931-small-writes-waited-for-long-sweeps.md) | Small writes waited for long steps of the sweep | fixed |
+| [B1940](B1940-a-replacement-copies-trails-for-ever.md) | A replacement with little room copies trails for ever | fixed |
+| [B1941](B1941-an-old-authority-issues-for-a-lost-ledger.md) | A backup of `authority.toml` from before a recovery issues files for the lost ledger | fixed |
