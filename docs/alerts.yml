@@ -192,6 +192,14 @@ groups:
         annotations:
           summary: "The archive may lack writes that {{ $labels.instance }} took {{ $value | humanizeDuration }} ago"
           runbook: The archive is behind
+      # The hosts' lag leaves out an archive that cannot be read, while another gets the writes.
+      - alert: KeelboxArchiveStuck
+        expr: max(max_over_time(keelbox_ledger_archives_behind[2m])) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} of the registered archives have had no whole round for over 10 minutes"
+          runbook: The archive is behind
       # A host that has restarted knows no lag until an archiver calls.
       - alert: KeelboxArchiverGone
         expr: keelbox_archiver_seen == 0 and max_over_time(keelbox_archiver_seen[1d]) == 1

@@ -40,7 +40,7 @@ The last five were not in the first plan. Each came from walking through a crash
 
 A test takes every history of six steps over two copies of an archive: rounds that end at any of four stages, rounds that miss a tenant, copying either way, and retirement. That is 531,441 histories for each of two kinds of archive. It calls the register's own code, but stands in for the archiver. It fails within 0.01 s if the digest is ignored, or if a new id makes only itself owe a round.
 
-It refuted my first claim, that no current copy lacks a reported point. One copy commits twice, and its archiver crashes each time before it tells the ledger. Another then goes on by one, and reports. The first is still ahead by its number. That is listed below.
+It refuted my first claim, that no current copy lacks a reported point. One copy commits twice, and its archiver crashes each time before it tells the ledger. Another then goes on by one, and reports. The first is still ahead by its number. Manifests now have an ancestry, which closes that ([B1950](bugs/B1950-unreported-commits-made-an-old-copy-current.md)). The test has since gained a step for `archive forget`, and exempts nothing.
 
 ## What it costs
 
@@ -51,9 +51,8 @@ Whoever ends archiving, or puts an archive back, must retire an id. So must one 
 ## What is left
 
 - A new fleet cannot judge a lost fleet's archive, and says so. Nor can a ledger that has lost its disks, until the next round.
-- `archive forget` without `--config` writes manifests unjudged, and can lift a put-back shard past its counter.
-- Likewise a copy whose last commits were never reported passes for current, until the copy that is in use has gone on by as many. Closing both needs a counter that only a judged writer can raise, and so a new format of manifest.
-- The hosts still remember which archivers call, but only for their gauge of the lag. The alerts go by that gauge, and not by the register.
+- `archive forget` without `--config` can lift a put-back shard past its counter, if no archiver has written that shard at level 9.
+- The hosts still remember which archivers call, for their gauge of the lag, and for a ledger that has lost its register ([B1952](bugs/B1952-a-forced-ledger-forgot-the-archive.md)).
 
 ## What was rejected
 

@@ -22,7 +22,7 @@ Hosts give the ids of the tenants that they do not serve, and the archiver asks 
 
 ## Cost
 
-It needs level 8, and a running host that keeps the tenant.
+It needs level 8, and a running host that keeps the tenant, or the run exits 0. [B1953](B1953-an-unheard-hosts-tenant-was-marked-deleted.md) covers the mark.
 
 ## What failed
 

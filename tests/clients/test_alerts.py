@@ -33,6 +33,7 @@ CASES = {
     "all well": (group(0, 1, range(0)) + group(1, 3, range(0)) + group(2, 5, range(0)), {}),
     "never archived": (host("archiver_seen", "0x20"), {}),
     "an archiver stops": (host("archive_lag_seconds", "0+60x20"), {"KeelboxArchiveBehind": ""}),
+    "an archive is stuck": (host("ledger_archives_behind", "1x7 0 1x12"), {"KeelboxArchiveStuck": ""}),
     "no archiver after a restart": (host("archiver_seen", "1x5 0x15"), {"KeelboxArchiverGone": ""}),
     "no certificate": (host("certificate_expiry_timestamp_seconds", "0x20"), {}),
     "an old certificate": (

@@ -56,9 +56,8 @@ def test_a_recovery_at_a_time_does_not_guess_who_had_a_name(labs: Labs) -> None:
     new.recover(name, name, "--at", point["time"], "--id", point["id"])
 
 
-@pytest.mark.bug("B1063")
-@pytest.mark.bug("B1281")
-def test_an_earlier_tenants_tombstone_does_not_excuse_one_that_the_ledger_has_lost(labs: Labs) -> None:
+def rewind_to_before_a_names_reuse(labs: Labs) -> tuple[Archive, str]:
+    """It leaves the replicas stopped."""
     archive = Archive.beside(lab := labs.start())
     lab.admin("tenant", "delete", name := lab.tenants[0].name, "--yes")
     lab.kill(*lab.replicas)
@@ -71,7 +70,23 @@ def test_an_earlier_tenants_tombstone_does_not_excuse_one_that_the_ledger_has_lo
     for replica in lab.replicas:
         shutil.rmtree(lab.disk(replica))
         (labs.folder / f"old-{replica}").rename(lab.disk(replica))
+    return archive, name
+
+
+@pytest.mark.bug("B1953")
+def test_an_earlier_tenants_tombstone_does_not_mark_one_whose_host_is_unheard(labs: Labs) -> None:
+    archive, _ = rewind_to_before_a_names_reuse(labs)
+    (lab := archive.lab).kill(*lab.hosts)
     lab.start(*lab.replicas)
+    archive.once()
+    assert [it["deleted"] for it in archive.listed()] == [None]
+
+
+@pytest.mark.bug("B1063")
+@pytest.mark.bug("B1281")
+def test_an_earlier_tenants_tombstone_does_not_excuse_one_that_the_ledger_has_lost(labs: Labs) -> None:
+    archive, name = rewind_to_before_a_names_reuse(labs)
+    (lab := archive.lab).start(*lab.replicas)
     assert f"{name} has no new point" in archive.failure("archive", "run", "--once", "--timeout=10s")
     assert [it["deleted"] for it in archive.listed()] == [None]
     assert within(30, lambda: [it["state"] for it in lab.status()["tenants"]] == ["refused"])

@@ -10,6 +10,7 @@ import pytest
 from archives import Archive, registered
 from fleet import Tenant
 from lab import Lab, Labs
+from test_ledger_power_cuts import empty, force, reinstate
 from waiting import eventually, within
 
 
@@ -39,6 +40,21 @@ def test_one_groups_outage_holds_up_no_other_groups_deletion(labs: Labs) -> None
     lab.insist(tenant, "SET", "key", "last")
     lab.admin("tenant", "delete", name, "--yes", "--timeout=60s")
     assert len(archive.listed(name)) > 2
+
+
+@pytest.mark.bug("B1952")
+def test_a_deletion_waits_for_a_running_archiver_that_a_forced_ledger_has_forgotten(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).start("--every=1h")
+    eventually("it runs", lambda: "has every write" in lab.admin("status"))
+    lab.kill(*lab.replicas)
+    empty(lab, *lab.replicas)
+    lab.start(*lab.replicas)
+    force(lab)
+    reinstate(lab)
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
+    assert not registered(lab)
+    lab.admin("tenant", "delete", tenant.name, "--yes")
+    assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
 
 
 @pytest.mark.bug("B894")

@@ -1,12 +1,16 @@
 """The ledger knows each archive by its id, wherever it lies, until an operator retires it."""
 
 import json
+import re
 import shutil
+import subprocess
+import threading
 from pathlib import Path
 
 import pytest
 from archives import Archive, registered
 from lab import Labs
+from mock_bucket import Delay, MockBucket
 from test_archive_drill import RELEASES, successor, unpack
 from test_archive_recoveries import lose
 from test_upgrade import keelbox, settled, started, succeeds
@@ -44,6 +48,49 @@ def test_an_old_copy_is_not_current_at_any_url_and_a_moved_archive_is(labs: Labs
     assert lab.insist(moved.recover(lab.tenants[0].name, "back"), "GET", "n") == b"2"
     write(moved)
     assert {name: it["url"] for name, it in registered(lab).items()} == {known: moved.url}
+
+
+@pytest.mark.bug("B1950")
+def test_forgetting_with_no_fleet_does_not_make_an_old_copy_current(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1, tenants=2))).once("--shards=1")
+    write(archive)
+    old = copy_of(archive, "old")
+    write(archive)
+    for copy in old, archive:
+        forget = "archive", "forget", lab.tenants[1].name, "--yes", "--from", copy.url
+        subprocess.run([lab.program, *forget], check=True)
+    assert_is_not_current(old)
+    archive.command("archive", "verify")
+    write(archive)
+    assert len(registered(lab)) == 1
+
+
+@pytest.mark.bug("B1950")
+def test_the_commits_of_killed_archivers_do_not_make_an_old_copy_current(labs: Labs) -> None:
+    bucket = MockBucket(labs, lab := labs.start(hosts=1))
+    (archive := bucket.client()).once("--shards=1")
+    in_use = dict(bucket.objects)
+    for _ in range(3):
+        lab.insist(lab.tenants[0], "INCR", "n")
+        points, made, held = len(archive.listed(lab.tenants[0].name)), threading.Event(), Delay("")
+
+        def hold_after_the_commit(request: str, made: threading.Event = made, held: Delay = held) -> None:
+            if made.is_set():
+                held(request)
+            elif re.match("PUT .*/manifests/", request):
+                made.set()
+
+        archiver = bucket.client(hold_after_the_commit).start()
+        assert held.caught.wait(60)
+        archiver.kill()
+        archiver.wait()
+        held.over.set()
+        assert len(archive.listed(lab.tenants[0].name)) == points + 1
+        archive.command("archive", "verify")
+    unreported, bucket.objects = bucket.objects, in_use
+    write(archive)
+    bucket.objects = unreported
+    assert_is_not_current(archive)
 
 
 @pytest.mark.bug("B1648")
@@ -94,6 +141,7 @@ def test_archivers_that_share_a_put_back_archive_agree_on_its_new_id(labs: Labs)
     assert len(registered(lab)) == 2 and not any(it.poll() for it in archivers)
 
 
+@pytest.mark.bug("B1951")
 def test_a_seventeenth_archive_is_refused_until_one_is_retired(labs: Labs) -> None:
     lab = labs.start(hosts=1)
     first, *others, last = (Archive(lab, f"{labs.folder}/archive-{number}") for number in range(17))
@@ -101,7 +149,9 @@ def test_a_seventeenth_archive_is_refused_until_one_is_retired(labs: Labs) -> No
     [known] = registered(lab)
     for archive in others:
         archive.once("--shards=1")
+    lab.insist(lab.tenants[0], "INCR", "n")
     assert "archive retire" in last.failure("archive", "run", "--once", "--shards=1")
+    assert lab.status()["hosts"][0]["archive_lag_seconds"] > 0, "it goes by a point that the ledger lacks"
     assert known in lab.operate("archive", "retire", "0" * 32).stderr
     assert lab.operate("archive", "retire", known, f"--config={lab.folder}/archiver/archiver.toml").returncode
     for _ in range(2):

@@ -402,6 +402,17 @@ def test_an_archiver_that_stops(tmp_path: Path) -> None:
         catch_up()
 
 
+@pytest.mark.bug("B1642")
+def test_an_archive_that_is_left_beside_a_healthy_one(tmp_path: Path) -> None:
+    with Watched(tmp_path, "--hosts", "1", "--tenants", "1") as it:
+        it.fleet.admin("archive", "run", "--once", "--every=1s", f"--to={tmp_path}/left")
+        [left] = json.loads(it.fleet.admin("status", "--json"))["archives"]
+        it.fleet.admin("archive", "run", "--once", "--every=1h", f"--to={tmp_path}/healthy")
+        it.fires("ArchiveStuck")
+        it.fleet.admin("archive", "retire", left["id"])
+        eventually(lambda: "ArchiveStuck" not in it.firing(), it.firing)
+
+
 @pytest.mark.needs("openssl")
 def test_a_certificate_that_is_renewed_late(tmp_path: Path) -> None:
     with Watched(tmp_path, "--hosts", "1", "--tenants", "1") as it:

@@ -8,7 +8,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use keelbox_chain::Head;
 use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, Change, LastPoint, Mark};
-use keelbox_ledger_client::ArchiveId;
+use keelbox_ledger_client::{ArchiveId, ArchiveRegister};
 use tokio::time::timeout;
 
 use crate::{Admin, ArchiveLink, Place, QUESTION, archiving::level8::Watch};
@@ -80,7 +80,8 @@ impl<'a> Vigil<'a> {
         let (admin, group) = (self.admin, [self.admin.ledger.group_of(&head.descriptor().name)]);
         let (registers, mut archives) =
             tokio::try_join!(admin.archive_registers(&group), self.watch.running(admin, group[0]))?;
-        let Some(registers) = registers else {
+        // A ledger that has lost its disks knows no archive until that one's next round.
+        let Some(registers) = registers.filter(|it| it.merged != ArchiveRegister::default()) else {
             // One that cannot reach the ledger counts while the hosts hear it.
             for reply in self.ask_near(head, &ArchiveRequest::Archivers, self.watch.has_seen_any()).await {
                 if let ArchiveReply::Archivers(more) = reply {

@@ -63,6 +63,10 @@ impl Fleet {
         served
     }
 
+    pub fn answered(&self) -> BTreeSet<&HostName> {
+        self.0.values().filter(|host| host.cursor.is_some()).map(|host| &host.place.host).collect()
+    }
+
     /// The tenants that some host takes for its own, and does not serve.
     pub async fn unserved(&self) -> Result<BTreeSet<Key>> {
         let ask = async |host: &Host| match host.call(ArchiveRequest::Unserved, QUESTION).await? {

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use keelbox_chain::{Extent, Point, SegmentId, TenantId, TenantName};
 use keelbox_enclave::admin::Mark;
-use keelbox_ledger_client::ArchiveIdentity;
+use keelbox_ledger_client::{Ancestry, ArchiveIdentity, ShardCounter};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -19,6 +19,8 @@ const VERSION: &[u8] = b"1\n";
 const SALTED: &[u8] = b"2\n";
 /// From level 9 on, that of a root which has taken a new id, and is followed by both.
 const RENAMED: &[u8] = b"3\n";
+/// From level 9 on, that of a manifest which is followed by its ancestry.
+const TRACED: &[u8] = b"4\n";
 /// A page has about 70 bytes for each MiB of its tenant, so this allows for over 10 TB.
 pub const MAX_SPAN_BYTES: u32 = 1 << 30;
 pub const DAMAGED: &str = "is damaged";
@@ -66,9 +68,35 @@ pub struct Manifest {
     pub is_settled: bool,
     /// Packs that have bytes of a forgotten tenant, and so must go.
     pub tainted: BTreeSet<PackId>,
+    #[serde(skip)]
+    pub ancestry: Ancestry,
 }
 
 impl Manifest {
+    /// In the oldest format that can hold it.
+    pub fn wrap(&self) -> Bytes {
+        if self.ancestry.is_empty() { wrap(self) } else { wrap_as(TRACED, &(self, &self.ancestry)) }
+    }
+
+    pub fn unwrap(bytes: &[u8]) -> Result<Self, &'static str> {
+        unwrap_as(TRACED, bytes).map(|(rest, ancestry)| Self { ancestry, ..rest }).or_else(|_| unwrap(bytes))
+    }
+
+    pub fn counter(&self) -> ShardCounter {
+        let digest = digest(&encode(self)).first_chunk().copied();
+        ShardCounter { number: self.number, digest, has_ancestry: !self.ancestry.is_empty() }
+    }
+
+    /// The start of one that is built on this. `known` is the ledger's counter, if the writer has read it.
+    pub fn next(&self, number: u64, known: Option<ShardCounter>) -> Self {
+        Self {
+            number,
+            is_settled: false,
+            ancestry: self.ancestry.after(self.counter(), known),
+            ..self.clone()
+        }
+    }
+
     pub fn folder(shard: u32) -> Path {
         format!("shards/{shard:04}/manifests").into()
     }

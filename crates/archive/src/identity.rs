@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use keelbox_admin::{Admin, Code};
-use keelbox_ledger_client::{ArchiveId, ArchiveIdentity, ArchiveRegister, ArchiveStanding, ShardCounter};
+use keelbox_ledger_client::{ArchiveId, ArchiveIdentity, ArchiveRegister, ArchiveStanding};
 use keelbox_machine::Machine;
 
 use crate::{Archive, Fault, Shard, format, root::ROOT};
@@ -40,24 +40,20 @@ impl Archive {
 }
 
 impl Shard {
-    pub(crate) fn counter(&self) -> ShardCounter {
-        let digest = format::digest(&format::encode(&self.manifest));
-        ShardCounter { number: self.manifest.number, digest: digest.first_chunk().copied() }
+    pub(crate) fn standing(&self, register: &ArchiveRegister) -> ArchiveStanding {
+        let Self { packs, manifest, .. } = self;
+        register.judge(packs.archive.identity, packs.shard, manifest.counter(), &manifest.ancestry)
     }
 }
 
 impl Reported {
-    fn standing(&self, shard: &Shard) -> ArchiveStanding {
-        self.register.judge(shard.packs.archive.identity, shard.packs.shard, shard.counter())
-    }
-
     /// False for a lost fleet's archive.
     pub fn can_judge(&self, archive: &Archive) -> bool {
         self.register.knows_family(archive.identity.family)
     }
 
     pub fn require_current(&self, shard: &Shard) -> Result<()> {
-        let cause = match self.standing(shard) {
+        let cause = match shard.standing(&self.register) {
             ArchiveStanding::Current | ArchiveStanding::Unknown => return Ok(()),
             ArchiveStanding::Retired => "has been retired",
             ArchiveStanding::PutBack | ArchiveStanding::Behind => {
@@ -71,7 +67,7 @@ impl Reported {
 
     /// For a writer that is no archiver, whose manifests could otherwise hide that this `shard` was put back.
     pub async fn prepare_writing(&self, admin: &Admin, shard: &Shard) -> Result<()> {
-        match self.standing(shard) {
+        match shard.standing(&self.register) {
             ArchiveStanding::PutBack if self.is_registered => {
                 Ok(shard.packs.archive.with_new_id().await.map(drop)?)
             }

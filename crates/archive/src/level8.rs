@@ -31,7 +31,7 @@ impl Archive {
         {
             let progress = |shard| {
                 let number = page.manifests.get(&shard).copied().unwrap_or_default();
-                ShardProgress::unread(ShardCounter { number, digest: None })
+                ShardProgress::unread(ShardCounter { number, digest: None, has_ancestry: false })
             };
             let (url, shards) = (self.shown_url(), (0..self.shards()).map(progress).collect());
             let since = (0..self.shards()).any(|it| page.awaits_mending(it)).then(|| admin.heard_time());

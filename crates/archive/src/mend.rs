@@ -40,7 +40,7 @@ impl Shard {
                         lacking?;
                         break;
                     };
-                    let mut again = Manifest { number: newest.number + 1, is_settled: false, ..good };
+                    let mut again = good.next(newest.number + 1, None);
                     let packer = Packer::new(self.packs.clone(), again.number);
                     match self.create_after(&newest, &mut again, &Run::new(), packer).await {
                         Ok(_) | Err(Fault::Overtaken) => is_mended = true,

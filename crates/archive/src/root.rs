@@ -94,7 +94,7 @@ impl Archive {
         if self.is_blank().await? {
             let begin = async |shard| {
                 let manifest = Manifest { shard, is_settled: true, ..Manifest::default() };
-                self.put_new(&manifest.path(), format::wrap(&manifest)).await.map(drop)
+                self.put_new(&manifest.path(), manifest.wrap()).await.map(drop)
             };
             stream::iter(0..root.shards).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, begin).await?;
             self.put_new(&ROOT.into(), root.wrap(ArchiveIdentity { id, family: id })).await?;

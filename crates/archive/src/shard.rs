@@ -14,6 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keelbox_chain::{TenantId, TenantName};
+use keelbox_ledger_client::ShardCounter;
 
 use crate::{
     Archive, Fault,
@@ -31,6 +32,8 @@ pub struct Shard {
     pub(crate) packs: Packs,
     pub(crate) manifest: Manifest,
     pub(crate) entries: BTreeMap<Key, Entry>,
+    /// What the ledger's register had when an archiver last judged the shard.
+    pub(crate) known: Option<ShardCounter>,
     /// The keys of each of the manifest's runs.
     runs: Vec<Vec<Key>>,
 }
@@ -55,7 +58,7 @@ impl Shard {
     /// It looks empty until it is refreshed.
     pub(crate) fn unread(archive: &Archive, shard: u32) -> Self {
         let (packs, manifest) = (Packs { archive: archive.clone(), shard }, Manifest::default());
-        Self { packs, manifest, entries: BTreeMap::new(), runs: Vec::new() }
+        Self { packs, manifest, entries: BTreeMap::new(), known: None, runs: Vec::new() }
     }
 
     /// Moves to the newest manifest, and says whether that is another.
@@ -114,7 +117,7 @@ impl Shard {
     pub(crate) async fn manifest_at(&self, number: u64) -> Result<Option<Manifest>, Fault> {
         let path = Manifest::path_of(self.packs.shard, number);
         let Some(bytes) = self.packs.archive.get(&path).await? else { return Ok(None) };
-        let manifest: Manifest = format::unwrap(&bytes).map_err(|why| Fault::Damage(path.clone(), why))?;
+        let manifest = Manifest::unwrap(&bytes).map_err(|why| Fault::Damage(path.clone(), why))?;
         let belongs = manifest.path() == path && number < u64::MAX;
         if belongs { Ok(Some(manifest)) } else { Err(Fault::Damage(path, "belongs somewhere else")) }
     }
@@ -139,8 +142,7 @@ impl Shard {
     }
 
     pub(crate) fn draft(&self) -> Draft {
-        let manifest =
-            Manifest { number: self.manifest.number + 1, is_settled: false, ..self.manifest.clone() };
+        let manifest = self.manifest.next(self.manifest.number + 1, self.known);
         Draft {
             packer: Packer::new(self.packs.clone(), manifest.number),
             manifest,
@@ -164,7 +166,7 @@ impl Shard {
             return Err(Fault::Overtaken);
         }
         // Its answer proves nothing: the library may have sent the request twice, and the store may go back after it.
-        archive.put_new(&manifest.path(), format::wrap(manifest)).await.map(|_| stored)
+        archive.put_new(&manifest.path(), manifest.wrap()).await.map(|_| stored)
     }
 
     /// Gives the bytes that the draft has stored. After a failure it may or may not have taken effect.
@@ -181,8 +183,8 @@ impl Shard {
         run.retain(|_, entry| kept > 0 || entry.is_some());
         manifest.runs.truncate(kept);
         let (packs, stored) = self.create_after(&self.manifest, &mut manifest, &run, packer).await?;
-        let (bytes, archive) = (format::wrap(&manifest), self.packs.archive.clone());
-        let (base, base_bytes) = (self.manifest.path(), format::wrap(&self.manifest));
+        let (bytes, archive) = (manifest.wrap(), self.packs.archive.clone());
+        let (base, base_bytes) = (self.manifest.path(), self.manifest.wrap());
         let counts = self.packs.are_stored(&packs).await?
             && (archive.get(&base).await?.as_ref() == Some(&base_bytes)
  // Another writer may have found this manifest whole, and deleted the one before.

@@ -43,8 +43,8 @@ mod witnesses;
 pub use absence::give_up_advice;
 pub use archive_book::{ArchiveBook, ArchiveNote, ArchivePage};
 pub use archive_register::{
-    ArchiveId, ArchiveIdentity, ArchiveRegister, ArchiveStanding, Descent, MAX_ARCHIVES, MAX_SHARDS,
-    MAX_URL_CHARS, RegisterNote, Registration, ShardCounter, ShardProgress,
+    Ancestry, ArchiveId, ArchiveIdentity, ArchiveRegister, ArchiveStanding, Descent, MAX_ARCHIVES,
+    MAX_SHARDS, MAX_URL_CHARS, RegisterNote, Registration, ShardCounter, ShardProgress,
 };
 pub use builds::{Build, Builds, Disposal};
 pub use cargo::{Cargo, Load, MAX_HOST_CARGO, MAX_RIDING_SLOTS, MAX_TENANT_CARGO, Parcels};

@@ -1,6 +1,6 @@
 //! What an archiver notes of the tenants that no host serves.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::LazyLock};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -32,10 +32,15 @@ impl Tended {
             Some(_) => is_served(key),
             None => !is_served(key) && !self.unknown.0.contains(key) || has_successor(key),
         };
+        // A tombstone may be an earlier tenant's, in a ledger that has gone back. Only the later one's host can show that.
+        let have_all_answered = LazyLock::new(|| {
+            let answered = shared.fleet.answered();
+            shared.admin.hosts_on_file().all(|host| answered.contains(host))
+        });
         // A lost fleet's tenant is needed until the one that has its name has been deleted, or has a point of its own.
         let is_replaced = |key: &Key, by: &Head| {
             let newest = |id| Some(entries.get(&(key.0.clone(), id))?.newest?.1);
-            !is_served(key) && (by.is_deleted() || newest(by.tenant()) > newest(key.1))
+            !is_served(key) && (newest(by.tenant()) > newest(key.1) || by.is_deleted() && *have_all_answered)
         };
         let (mut unserved, refused) = (Vec::new(), OnceCell::new());
         for (key, fate) in fates_within(

@@ -80,15 +80,23 @@ impl Archiver<'_> {
         Ok(Known::Registers(registers))
     }
 
-    /// `read` is from the round's start to when the next is overdue.
-    pub(super) async fn report_to_the_ledger(&self, known: &Known, read: RangeInclusive<u64>) -> Result<()> {
+    /// `read` is from the round's start to when the next is overdue. False if no group has registered the round.
+    pub(super) async fn report_to_the_ledger(
+        &self,
+        known: &Known,
+        read: RangeInclusive<u64>,
+        round: &mut Round,
+    ) -> bool {
         let registers = match known {
             Known::Registers(registers) => registers,
-            Known::Book(Some(page)) => return self.note_round(page, read).await,
-            Known::Book(None) => return Ok(()),
+            Known::Book(Some(page)) => {
+                round.failures.extend(self.note_round(page, read).await.err());
+                return true;
+            }
+            Known::Book(None) => return true,
         };
         let progress = |it: &Tended| ShardProgress {
-            counter: it.shard.counter(),
+            counter: it.shard.manifest.counter(),
             read: read.clone(),
             whole_at: it.whole_at,
         };
@@ -98,7 +106,10 @@ impl Archiver<'_> {
             (self.archive.identity.id, RegisterNote::Round { url: self.archive.shown_url(), shards });
         let notes = registers.heard.keys().map(|group| self.admin.note_in_register(*group, id, note.clone()));
         let silent = registers.silent.first().map(|group| anyhow!("group {group} does not answer"));
-        let failure = join_all(notes).await.into_iter().find_map(Result::err).or(silent);
-        failure.map_or(Ok(()), |it| Err(it.context(Unheard)))
+        let outcomes = join_all(notes).await;
+        let is_heard = outcomes.iter().any(Result::is_ok);
+        let failure = outcomes.into_iter().find_map(Result::err).or(silent);
+        round.failures.extend(failure.map(|it| it.context(Unheard)));
+        is_heard
     }
 }

@@ -197,8 +197,8 @@ impl Archiver<'_> {
         };
         let overdue =
             self.admin.heard_time().saturating_add((OVERDUE.0 * every).max(OVERDUE.1).as_millis() as u64);
-        round.failures.extend(self.report_to_the_ledger(known, now..=overdue).await.err());
-        if round.expiry.is_none() {
+        // Nobody may rely on a point whose loss the ledger could not show.
+        if self.report_to_the_ledger(known, now..=overdue, round).await && round.expiry.is_none() {
             self.report_to_the_hosts(id, &served, Duration::from_millis(now) + began.elapsed()).await;
         }
     }

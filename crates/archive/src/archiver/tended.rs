@@ -122,10 +122,10 @@ impl Tended {
         match shared.known {
             Known::Book(page) => self.note_put_back(shared, page.as_ref(), round).await,
             Known::Registers(registers) => {
-                let (packs, found) = (&self.shard.packs, self.shard.counter());
-                if registers.merged.judge(packs.archive.identity, packs.shard, found)
-                    == ArchiveStanding::PutBack
-                {
+                let (register, packs) = (&registers.merged, &self.shard.packs);
+                self.shard.known =
+                    register.progress(packs.archive.identity.id, packs.shard).map(|it| it.counter);
+                if self.shard.standing(register) == ArchiveStanding::PutBack {
                     self.put_back_at.get_or_insert(shared.now);
                 }
                 if self.put_back_at.is_some() {

@@ -6,10 +6,13 @@
 //!
 //! A group that was down has missed some notes, so whoever judges an archive first merges the registers that it can read.
 
+mod ancestry;
+
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::ancestry::Ancestry;
 use crate::{
     Client, Forbidden,
     protocol::{Answer, Read, Write},
@@ -72,6 +75,8 @@ pub struct ShardCounter {
     pub number: u64,
     /// It tells apart two copies that have each gone on by as much. Level 8 kept none.
     pub digest: Option<[u8; 8]>,
+    /// Then so has every manifest that is built on it.
+    pub has_ancestry: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -230,14 +235,24 @@ impl ArchiveRegister {
         self.archives.get(&identity.id).cloned().unwrap_or(Registration { descent, url, shards })
     }
 
+    pub fn progress(&self, id: ArchiveId, shard: u32) -> Option<&ShardProgress> {
+        self.archives.get(&id)?.shards.get(shard as usize)
+    }
+
     /// The shard must have been `found` so after this register was read.
-    pub fn judge(&self, identity: ArchiveIdentity, shard: u32, found: ShardCounter) -> ArchiveStanding {
+    pub fn judge(
+        &self,
+        identity: ArchiveIdentity,
+        shard: u32,
+        found: ShardCounter,
+        ancestry: &Ancestry,
+    ) -> ArchiveStanding {
         let Some(since) = self.kin(identity.family).map(|it| it.since).max() else {
             return ArchiveStanding::Unknown;
         };
-        match self.archives.get(&identity.id).and_then(|it| it.shards.get(shard as usize)) {
+        match self.progress(identity.id, shard) {
             _ if self.is_retired(identity.id) => ArchiveStanding::Retired,
-            Some(known) if !found.has_reached(known.counter) => ArchiveStanding::PutBack,
+            Some(known) if !ancestry.passes_through(found, known.counter) => ArchiveStanding::PutBack,
             Some(known) if known.whole_at >= since => ArchiveStanding::Current,
             _ => ArchiveStanding::Behind,
         }

@@ -9,8 +9,17 @@ const STEPS: usize = 6;
 struct Copy {
     identity: ArchiveIdentity,
     counter: ShardCounter,
+    ancestry: Ancestry,
     /// The fleet's last write that it has.
     has: u8,
+}
+
+impl Copy {
+    fn commit(&mut self, known: Option<ShardCounter>, random: u8) {
+        self.ancestry = self.ancestry.after(self.counter, known);
+        let (number, has_ancestry) = (self.counter.number + 1, !self.ancestry.is_empty());
+        self.counter = ShardCounter { number, digest: Some([random; 8]), has_ancestry };
+    }
 }
 
 #[derive(Clone, Default)]
@@ -36,13 +45,16 @@ enum Step {
     },
     /// A round that commits another tenant's point, and cannot copy this one.
     PartialRound(usize),
+    /// Two commits by a writer that does not ask the ledger.
+    Forget(usize),
     Overwrite(usize),
     Retire(usize),
 }
 
 impl World {
     fn standing(&self, copy: usize) -> ArchiveStanding {
-        self.register.judge(self.copies[copy].identity, 0, self.copies[copy].counter)
+        let copy = &self.copies[copy];
+        self.register.judge(copy.identity, 0, copy.counter, &copy.ancestry)
     }
 
     fn round(&mut self, place: usize, stages: usize, is_whole: bool) {
@@ -59,7 +71,7 @@ impl World {
             assert!(self.register.note(id, &RegisterNote::Enter(new)));
         }
         if stages > 2 {
-            copy.counter = ShardCounter { number: copy.counter.number + 1, digest: Some([self.steps; 8]) };
+            copy.commit(self.register.progress(id, 0).map(|it| it.counter), self.steps);
             copy.has = if is_whole { self.steps } else { copy.has };
         }
         if stages > 3 {
@@ -76,6 +88,7 @@ impl World {
         match step {
             Step::Round { copy, stages } => self.round(copy, stages, true),
             Step::PartialRound(copy) => self.round(copy, 4, false),
+            Step::Forget(copy) => (0..2).for_each(|_| self.copies[copy].commit(None, self.steps)),
             Step::Overwrite(copy) => self.copies[copy] = self.copies[1 - copy].clone(),
             Step::Retire(copy) => {
                 let id = self.copies[copy].identity.id;
@@ -84,7 +97,8 @@ impl World {
                 }
             }
         }
-        self.is_undisturbed &= matches!(step, Step::Round { copy: 0, .. } | Step::PartialRound(0));
+        self.is_undisturbed &=
+            matches!(step, Step::Round { copy: 0, .. } | Step::PartialRound(0) | Step::Forget(0));
     }
 
     /// Gives the number of histories.
@@ -108,12 +122,7 @@ impl World {
         for (place, copy) in self.copies.iter().enumerate() {
             let (standing, id) = (self.standing(place), copy.identity.id);
             if standing == Current {
-                // Commits that were never reported can keep a copy ahead of another that has gone on by less.
-                let is_ahead = copy.counter.number > self.register.archives[&id].shards[0].counter.number;
-                assert!(
-                    is_ahead || Some(&copy.has) >= self.reported.get(&id),
-                    "it has lost points: {history:?}"
-                );
+                assert!(Some(&copy.has) >= self.reported.get(&id), "it has lost points: {history:?}");
                 assert!(copy.has >= self.owed, "it is not mended: {history:?}");
             }
             assert!(standing != Unknown || self.reported.is_empty(), "it passes for a stranger: {history:?}");
@@ -133,7 +142,7 @@ impl World {
 fn no_copy_passes_for_current_without_the_points_that_were_reported() {
     let mut steps = Vec::from_iter((1..=4).map(|stages| Step::Round { copy: 0, stages }));
     steps.extend([Step::PartialRound(0), Step::Overwrite(0), Step::Overwrite(1), Step::Retire(0)]);
-    steps.push(Step::Round { copy: 1, stages: 4 });
+    steps.extend([Step::Forget(0), Step::Round { copy: 1, stages: 4 }]);
     // One archive was made with an id, and the other by a release that gave none.
     for family in [[1; 16], ArchiveId::default()] {
         let copy = Copy { identity: ArchiveIdentity { id: family, family }, ..Copy::default() };
@@ -141,6 +150,17 @@ fn no_copy_passes_for_current_without_the_points_that_were_reported() {
             World { copies: [copy.clone(), copy], steps: 1, is_undisturbed: true, ..World::default() };
         assert_eq!(world.explore(&steps, &mut Vec::new()), steps.len().pow(STEPS as u32));
     }
+}
+
+#[test]
+fn an_ancestry_stays_short_and_passes_through_every_earlier_counter() {
+    let (mut copy, mut counters) = (Copy::default(), Vec::new());
+    for random in 0..20 {
+        counters.push(copy.counter);
+        copy.commit(Some(copy.counter), random);
+    }
+    assert!(counters.iter().all(|it| copy.ancestry.passes_through(copy.counter, *it)));
+    assert_eq!(copy.ancestry, Ancestry::default().after(counters[19], Some(counters[19])));
 }
 
 fn enter(register: &mut ArchiveRegister, id: u8) -> bool {
@@ -162,12 +182,16 @@ fn a_group_that_missed_a_round_hides_no_put_back() {
     let (mut missed, identity) =
         (ArchiveRegister::default(), ArchiveIdentity { id: [1; 16], family: [1; 16] });
     enter(&mut missed, 1);
-    let (mut told, counter) = (missed.clone(), |number| ShardCounter { number, digest: Some([0; 8]) });
+    let (mut told, counter) =
+        (missed.clone(), |number| ShardCounter { number, digest: Some([0; 8]), has_ancestry: false });
     let shards = vec![(0, ShardProgress::unread(counter(2)))];
     told.note(identity.id, &RegisterNote::Round { url: String::new(), shards });
     for [first, second] in [[&missed, &told], [&told, &missed]] {
         let mut both = first.clone();
         both.merge(second);
-        assert_eq!([1, 2].map(|it| both.judge(identity, 0, counter(it))), [PutBack, Current]);
+        assert_eq!(
+            [1, 2].map(|it| both.judge(identity, 0, counter(it), &Ancestry::default())),
+            [PutBack, Current]
+        );
     }
 }

@@ -75,6 +75,7 @@ metrics! {
     disk_free_bytes: Gauge, Gauges = Family::default(), "Free space on the disk";
     disk_full: Gauge, Gauges = Family::default(), "1 if the disk is down to its reserve";
     orphaned_tenants: Gauge, Gauges = Family::default(), "Tenants whose owner this leader does not hear";
+    archives_behind: Gauge, Gauges = Family::default(), "Registered archives that this leader knows to have missed three whole rounds";
     restarts: Counter, Counters = Family::default(), "Times that the group failed here and started again";
     anchors: Counter, Counters = Family::default(), "Anchors that this leader has put in the log, or answered as published";
     fences: Counter, Counters = Family::default(), "Fences that this leader answered as published";

@@ -38,11 +38,22 @@ pub(super) fn is_disk_hung(incarnation: &Incarnation) -> bool {
     probed_for.unwrap_or_default().max(incarnation.store.log.stalled_for()) >= TOO_LONG
 }
 
+/// Hosts hear nothing of an archive that no archiver can read.
+fn archives_behind(incarnation: &Incarnation) -> usize {
+    let now = incarnation.time_unasked().earliest.as_millis();
+    incarnation.store.state.lock().stored.register.archives.values().filter(|it| it.is_behind(now)).count()
+}
+
 /// A host that is down exports nothing, so only the ledger can count the tenants that nobody has taken from it.
 async fn count_orphans(incarnation: &Incarnation) -> ! {
     loop {
         sleep(INTERVAL).await;
         let leader = incarnation.leader.borrow().clone().filter(|leader| leader.began.elapsed() > TOO_LONG);
+        incarnation
+            .group
+            .metrics
+            .archives_behind
+            .set(leader.as_ref().map_or(0, |_| archives_behind(incarnation)) as i64);
         let orphans = leader.map_or(0, |leader| {
             let (_, listed) = leader.presence.lock().hosts_since(0);
             let heard = BTreeSet::from_iter(
