@@ -24,6 +24,6 @@ The order also names the mark that the archives have, and a host declines it if 
 
 One more kind of order, at level 8.
 
-## Still open
+## Below level 8
 
-Below level 8 the order names no mark. See B936.
+There the order named no mark. That went with level 7.

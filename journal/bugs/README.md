@@ -44,7 +44,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B36](B36-zeroed-log-header.md) | Nine zeroed bytes hid a whole log file | fixed |
 | [B37](B37-damaged-keys-in-the-log.md) | Damaged keys made a host's own disk another fleet's | fixed |
 | [B38](B38-btrfs-healing-beside-a-reader.md) | On btrfs, healing beside a reader zeroed good blocks | fixed |
-| [B39](B39-long-log-file-on-a-host.md) | # B39, on a host: a damaged length had a log file read whole | fixed |
+| [B39](B39-long-log-file-on-a-host.md) | On a host, a damaged length had a log file read whole | fixed |
 | [B39](B39-long-file-on-a-replica.md) | A damaged length aborted a replica | fixed |
 | [B40](B40-time-goes-back.md) | `TIME` went back | fixed |
 | [B41](B41-hung-mirror-delays-heads.md) | A hung mirror kept heads from the healthy one | fixed |
