@@ -85,9 +85,9 @@ pub(super) enum Request {
     Collect(Collection),
     /// The anchors that it has for the log to take, in this page of its table.
     Waiting(usize),
-    /// From level 9 on. The next part of its trail, or of those that it has copied.
+    /// From level 9 on. The next parts of its trail, or of those that it has copied.
     OfferTrail(Option<Source>),
-    /// From level 9 on. A piece of the part that it has last offered to the caller.
+    /// From level 9 on. A piece of the parts that it has last offered to the caller, end to end. `id` is the first one's.
     FetchTrail {
         id: u64,
         offset: u64,
@@ -117,7 +117,12 @@ pub(super) enum Reply {
     Collected(Starts, Collected),
     Waiting(Vec<(TenantId, Place)>),
     /// `None` after the last.
-    TrailOffer(Option<Offer>),
+    TrailOffer {
+        /// Empty at the end of its trail.
+        parts: Vec<Offer>,
+        /// It has lost a disk too, and has yet to make its own copies.
+        is_lacking: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 //! though every disk that witnessed it is replaced in turn.
 //!
 //! A published anchor is on a majority's trails, own or copied. So it takes as many peers as meet every such majority without
-//! this replica. None of this holds up voting or serving.
+//! this replica, not counting a peer that lacks its own copies. None of this holds up voting or serving.
 
 use std::{collections::BTreeMap, io, ops::Range, time::Duration};
 
@@ -27,7 +27,7 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a replica with no room for a part asks for it again, which costs its peer a reading.
 const ROOM_INTERVAL: Duration = Duration::from_secs(5);
 
-/// The id and bytes of the part that each peer was last offered, until it asks for the next.
+/// The first id and the bytes of the parts that each peer was last offered, until it asks for the next.
 #[derive(Default)]
 pub(super) struct Offers(Mutex<BTreeMap<usize, (u64, Bytes)>>);
 
@@ -42,12 +42,14 @@ impl Incarnation {
         self.running()?;
         self.offers.0.lock().remove(&peer);
         let trail = self.store.trail.clone();
-        let offered =
+        // The debt is noted before the mark comes off, and both are read before the parts.
+        let is_lacking = self.store.lost.is_set() || trail.lacks_copies();
+        let (parts, files) =
             self.store.folder.blocking(move || trail.offer(after)).await.map_err(|_| Refusal::NoVolume)?;
-        Ok(Reply::TrailOffer(offered.map(|(offer, file)| {
-            self.offers.0.lock().insert(peer, (offer.id, file));
-            offer
-        })))
+        if let Some(first) = parts.first() {
+            self.offers.0.lock().insert(peer, (first.id, files));
+        }
+        Ok(Reply::TrailOffer { parts, is_lacking })
     }
 
     pub fn piece_of_trail(&self, peer: usize, id: u64, offset: u64) -> Result<Reply, Refusal> {
@@ -93,11 +95,20 @@ fn retained(incarnation: &Incarnation) -> Range<u64> {
     incarnation.store.state.lock().catalogue(Tier::Anchors).retained()
 }
 
+/// How far one peer's trail has been copied.
+#[derive(Default)]
+struct Progress {
+    after: Option<Source>,
+    /// At some time during that, the peer lacked its own copies.
+    was_lacking: bool,
+}
+
 async fn copy_from_enough_peers(incarnation: &Incarnation, raft: &Raft) {
     let (Incarnation { group, store, .. }, members) = (incarnation, incarnation.group.members().len());
     // Links of its own, so that no heartbeat waits behind a piece.
     let calls = Calls::new(CALL_SERVICE);
-    let mut uncopied = BTreeMap::from_iter(group.peers().map(|peer| (peer, None)));
+    let mut uncopied = BTreeMap::from_iter(group.peers().map(|peer| (peer, Progress::default())));
+    let mut lacking = 0;
     loop {
         let mut sources = Vec::from_iter(uncopied.keys().copied());
         sources.retain(|&peer| incarnation.peers.lock()[peer].health.is_some());
@@ -105,10 +116,11 @@ async fn copy_from_enough_peers(incarnation: &Incarnation, raft: &Raft) {
         for peer in sources {
             let progress = uncopied.get_mut(&peer).expect("it is one of them");
             match copy_from(incarnation, raft, (&calls, peer), progress).await {
-                Ok(()) => drop(uncopied.remove(&peer)),
+                Ok(()) => lacking += usize::from(uncopied.remove(&peer).is_some_and(|it| it.was_lacking)),
                 Err(error) => tracing::debug!(group = group.number, peer, %error, "cannot copy a trail"),
             }
-            if uncopied.len() < members / 2 {
+            // With every peer copied there is no more to be had, so no replacement waits for another.
+            if uncopied.is_empty() || uncopied.len() + lacking < members / 2 {
                 return;
             }
         }
@@ -116,50 +128,75 @@ async fn copy_from_enough_peers(incarnation: &Incarnation, raft: &Raft) {
     }
 }
 
-/// Copies the peer's parts `after` that one, and moves it on.
+/// Copies the rest of the peer's parts.
 async fn copy_from(
     incarnation: &Incarnation,
     raft: &Raft,
     (calls, peer): (&Calls, usize),
-    after: &mut Option<Source>,
+    progress: &mut Progress,
 ) -> io::Result<()> {
+    let is_wanted = |offer: &Offer| {
+        let has_expired = offer.expires_with.is_some_and(|volume| volume < retained(incarnation).start);
+        !has_expired && !incarnation.store.trail.has_copy(offer)
+    };
     loop {
-        let Reply::TrailOffer(offer) = incarnation.call(calls, peer, Request::OfferTrail(*after)).await?
+        let Reply::TrailOffer { parts, is_lacking } =
+            incarnation.call(calls, peer, Request::OfferTrail(progress.after)).await?
         else {
             return Err(unexpected());
         };
-        let Some(offer) = offer else { return Ok(()) };
-        let has_expired = offer.expires_with.is_some_and(|volume| volume < retained(incarnation).start);
-        if !has_expired && !incarnation.store.trail.has_copy(&offer) {
-            // Copies must not make the disk full. The peer's parts expire meanwhile.
-            if !duties::has_room_for(incarnation, offer.bytes).await? {
-                sleep(ROOM_INTERVAL).await;
-                continue;
-            }
-            let file = fetch(incarnation, (calls, peer), &offer).await?;
-            if offer.expires_with.is_none() {
+        progress.was_lacking |= is_lacking;
+        let Some(first) = parts.first().map(|it| it.id) else { return Ok(()) };
+        let mut parts = Vec::from_iter(parts.into_iter().map(|offer| (offer, is_wanted(&offer))));
+        // Copies must not make the disk full. The peer's parts expire meanwhile.
+        while wanted_bytes(&parts) > 0 && !duties::has_room_for(incarnation, wanted_bytes(&parts)).await? {
+            parts.truncate(parts.len() / 2);
+        }
+        let Some(last) = parts.last().map(|(offer, _)| offer.source) else {
+            sleep(ROOM_INTERVAL).await;
+            continue;
+        };
+        if wanted_bytes(&parts) > 0 {
+            let bytes = parts.iter().map(|(offer, _)| offer.bytes).sum();
+            let files = fetch(incarnation, (calls, peer), first, bytes).await?;
+            if parts.iter().any(|(offer, _)| offer.expires_with.is_none()) {
                 incarnation.apply_all_committed(raft).await?;
             }
-            let expires_with = offer.expires_with.unwrap_or(retained(incarnation).end);
-            blocking(incarnation, move |store| store.trail.keep_copy(&offer, expires_with, &file)).await?;
+            let open = retained(incarnation).end;
+            blocking(incarnation, move |store| {
+                let mut rest = &files[..];
+                for (offer, is_wanted) in parts {
+                    let file = rest.split_off(..offer.bytes as usize).ok_or(io::ErrorKind::InvalidData)?;
+                    if is_wanted {
+                        store.trail.keep_copy(&offer, offer.expires_with.unwrap_or(open), file)?;
+                    }
+                }
+                Ok(())
+            })
+            .await?;
         }
-        *after = Some(offer.source);
+        progress.after = Some(last);
     }
 }
 
+fn wanted_bytes(parts: &[(Offer, bool)]) -> u64 {
+    parts.iter().filter(|(_, is_wanted)| *is_wanted).map(|(offer, _)| offer.bytes).sum()
+}
+
+/// At least the first `bytes` of an offer.
 async fn fetch(
     incarnation: &Incarnation,
     (calls, peer): (&Calls, usize),
-    offer: &Offer,
+    id: u64,
+    bytes: u64,
 ) -> io::Result<Vec<u8>> {
-    let mut file = Vec::new();
-    for offset in (0..offer.bytes).step_by(FETCH_BYTES as usize) {
-        let Reply::Piece(piece) =
-            incarnation.call(calls, peer, Request::FetchTrail { id: offer.id, offset }).await?
+    let mut files = Vec::new();
+    for offset in (0..bytes).step_by(FETCH_BYTES as usize) {
+        let Reply::Piece(piece) = incarnation.call(calls, peer, Request::FetchTrail { id, offset }).await?
         else {
             return Err(unexpected());
         };
-        file.extend_from_slice(&piece);
+        files.extend_from_slice(&piece);
     }
-    Ok(file)
+    Ok(files)
 }

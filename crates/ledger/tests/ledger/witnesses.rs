@@ -454,6 +454,49 @@ async fn every_anchor_stays_locked_for_its_time_though_the_replicas_are_emptied_
     assert!((0..3).all(|member| cluster.files(member, "copy").is_empty()));
 }
 
+/// B1970. The copying used to take two calls and two jobs for each part, however small.
+#[tokio::test(start_paused = true)]
+async fn a_replacement_copies_many_small_parts_in_few_turns() {
+    let mut cluster = Cluster::with(3, 1, |config| config.volume_bytes = 4 << 10).await;
+    let mut owner = Owner::cut_off_from(&cluster, &[]).await;
+    while cluster.files(1, "trail").len() < 200 {
+        assert_eq!(owner.write().await, Some(PUBLISHED));
+    }
+    cluster.members.iter().for_each(|member| *member.threads.delay.lock() = millis(50));
+    cluster.wipe(0);
+    cluster.start(0).await;
+    until(|| !cluster.files(0, "lacks-trail").is_empty()).await;
+    sleep(seconds(5)).await;
+    assert!(cluster.files(0, "lacks-trail").is_empty(), "{} copies", cluster.files(0, "copy").len());
+    assert!(cluster.files(0, "copy").len() >= 200);
+}
+
+/// B1971.
+#[tokio::test(start_paused = true)]
+async fn two_replacements_in_five_do_not_take_each_other_for_a_whole_trail() {
+    let mut cluster = Cluster::with(5, 1, |_| ()).await;
+    // The leader is the last to be asked, and is the only witness that keeps its disk.
+    let [leader, first, second] = cluster.roles();
+    let mut owner = Owner::cut_off_from(&cluster, &[(leader + 3) % 5, (leader + 4) % 5]).await;
+    let mut anchors = Vec::new();
+    for _ in 0..50 {
+        assert_eq!(owner.write().await, Some(PUBLISHED));
+        anchors.push(owner.writer.head.last.clone());
+    }
+    sleep(seconds(3)).await;
+    for member in [first, second] {
+        cluster.wipe(member);
+        *cluster.members[member].threads.delay.lock() = millis(50);
+    }
+    cluster.start_all().await;
+    cluster.settled().await;
+    for member in [first, second] {
+        let copies = cluster.client.copied_trails(&owner.writer.head, member);
+        let copied: Vec<_> = soon(copies.try_concat()).await.unwrap();
+        assert_eq!(anchors.iter().filter(|it| !copied.contains(it)).count(), 0, "member {member}");
+    }
+}
+
 /// B1940.
 #[tokio::test(start_paused = true)]
 async fn a_replacement_with_no_room_for_copies_holds_up_its_peers_only_while_the_lost_anchors_are_locked() {

@@ -12,12 +12,16 @@ use serde::{Deserialize, Serialize};
 
 use super::{Part, Trail, part_in};
 use crate::store::{
+    FETCH_BYTES,
     folder::{Folder, is_lost},
     indexed,
 };
 
 /// An empty file, which is there from the loss of a disk until the copies are made.
 pub(super) const LACKING: &str = "lacks-trail";
+
+/// The most parts in one offer, which keeps its reply small and the job that stores them short.
+const OFFERED_PARTS: usize = 128;
 
 /// Where a replica has a part. They are offered in this order, so the open part comes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,8 +86,26 @@ impl Trail {
         self.folder.sync().map(|()| self.lacks_copies.store(lacks_copies, Relaxed))
     }
 
+    /// The next parts, and their files end to end: as many as fit in one piece, or one that is larger.
+    pub fn offer(&self, mut after: Option<Source>) -> io::Result<(Vec<Offer>, Bytes)> {
+        let (mut offers, mut files) = (Vec::new(), Vec::new());
+        while offers.len() < OFFERED_PARTS
+            && (files.len() as u64) < FETCH_BYTES
+            && let Some((offer, file)) = self.offer_one(after)?
+        {
+            match offers.is_empty() {
+                true => files = file,
+                false if files.len() as u64 + offer.bytes > FETCH_BYTES => break,
+                false => files.extend(file),
+            }
+            after = Some(offer.source);
+            offers.push(offer);
+        }
+        Ok((offers, files.into()))
+    }
+
     /// The next part that is whole here, as a file. One that is still in memory is given as far as it has come.
-    pub fn offer(&self, mut after: Option<Source>) -> io::Result<Option<(Offer, Bytes)>> {
+    fn offer_one(&self, mut after: Option<Source>) -> io::Result<Option<(Offer, Vec<u8>)>> {
         // No file is renamed meanwhile.
         let _settled = self.moving.lock();
         while let Some((source, part)) = self.part_after(after) {
@@ -100,10 +122,7 @@ impl Trail {
                 file => file?,
             };
             let (id, bytes, original) = (id_of(&file), file.len() as u64, part.original.unwrap_or(number));
-            return Ok(Some((
-                Offer { source, id, bytes, expires_with: part.expires_with, original },
-                file.into(),
-            )));
+            return Ok(Some((Offer { source, id, bytes, expires_with: part.expires_with, original }, file)));
         }
         Ok(None)
     }
