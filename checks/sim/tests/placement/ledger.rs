@@ -59,6 +59,26 @@ fn a_leader_that_reaches_no_host_hands_over() {
     }
 }
 
+/// B1980. It keeps its own tenants for a while, since their anchors get through, but it could fence no other.
+#[test]
+fn a_busy_host_that_misses_only_the_leader_is_handed_no_tenant() {
+    for (deaf, well) in [(1, 2), (2, 1)] {
+        crate::play_in_zones(3, 3, 3, |fleet, hosts| {
+            fleet.run_for(10 * SECOND);
+            let leader = leader(fleet);
+            crate::cut_both_ways(fleet, hosts[deaf], &[leader]);
+            for _ in 0..20 {
+                fleet.run_for(SECOND / 10);
+                assert_eq!(fleet.ask(hosts[deaf], deaf, Request::Put(0)), Ok(()));
+            }
+            fleet.drain(hosts[0]);
+            let outage = crate::loses_its_tenants(fleet, hosts[0]);
+            assert!(outage < SECOND, "{outage} ms");
+            assert_eq!(crate::owner(fleet, 0), hosts[well]);
+        });
+    }
+}
+
 /// A host that starts asks for all its heads at once, and here they take a dozen round trips to arrive.
 #[test]
 fn a_leader_whose_long_answers_are_still_arriving_is_not_replaced() {

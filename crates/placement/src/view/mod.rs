@@ -34,7 +34,7 @@ const START_SPREAD: Duration = Duration::from_secs(25);
 pub(crate) const FAULT_MEMORY: Duration = Duration::from_secs(10);
 /// A process that has not ticked for this long has hung, and may have lost its tenants meanwhile.
 const HUNG: Duration = Duration::from_secs(1);
-/// A host that has not heard the ledger for this long, while this one has, is given no tenant.
+/// A host that misses a group's leader, which this one has heard for so long, is given no tenant of that group.
 const DEAF: Duration = Duration::from_secs(1);
 
 /// What never changes while the process runs.
@@ -132,7 +132,8 @@ impl View {
 
     /// Whether a host could serve a tenant of this ledger group. A group that this host misses too is no fault of that one.
     pub fn can_own(&self, host: &HostName, status: &Status, group: usize) -> bool {
-        let is_deaf = matches!(self.opinion(host), Opinion::Alive(it, _) if it.deafness(group) >= Some(DEAF));
+        // The length is short while its own anchors get through, but it needs the leader for a fence.
+        let is_deaf = matches!(self.opinion(host), Opinion::Alive(it, _) if it.deafness(group).is_some());
         status.willing && !(is_deaf && self.health.heard_for(group, self.now) >= DEAF)
     }
 
