@@ -98,7 +98,7 @@ fn play(seed: u64, shape: Shape) -> Result<Run, String> {
         if fleet.shape.has_second_storm && fleet.forfeit.is_empty() && fleet.await_lasting_repair() {
             faults::inject(&mut fleet);
         }
-        fleet.finish()
+        fleet.finish_unforced()
     })
     .map_err(|panic| match panic.downcast::<String>() {
         Ok(message) => *message,

@@ -24,6 +24,20 @@ const LEDGER_CLOCK_ERROR: Duration = Duration::from_millis(50);
 impl Fleet {
     /// Starts whatever is down, checks that every tenant is served, reads everything back, and gives the verdict.
     pub fn finish(mut self) -> Run {
+        self.recover();
+        self.verdict()
+    }
+
+    /// The same after faults that leave the ledger every entry. A forcing would pass unseen, since all hosts are back.
+    pub(crate) fn finish_unforced(mut self) -> Run {
+        self.recover();
+        if self.replicas.iter().any(|&it| !self.status(it).forcings.is_empty()) {
+            self.log.lock().violate(Promise::Live, "a ledger that has lost nothing was forced".into());
+        }
+        self.verdict()
+    }
+
+    fn recover(&mut self) {
         self.world.net.mend_all();
         self.end_clones();
         self.end_twin();
@@ -46,7 +60,6 @@ impl Fleet {
                 self.await_tidying();
             }
         }
-        self.verdict()
     }
 
     /// Has every tenant that exists answer all of `requests`, at whichever host owns it.
