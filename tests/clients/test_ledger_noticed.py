@@ -4,10 +4,10 @@ import time
 from contextlib import closing
 
 import pytest
-from lab import Labs
-from operating import create, ledger_going_back, save_ledger, strangers
+from lab import Labs, via
+from operating import await_refusal, create, ledger_going_back, save_ledger, strangers
 from test_ledger_edge_cases import lose_a_tenant_whose_keeper_is_down
-from test_ledger_power_cuts import reinstate
+from test_ledger_power_cuts import reinstate, start_with_read_errors
 from waiting import eventually
 
 
@@ -61,3 +61,81 @@ def test_status_names_the_host_that_a_forced_group_waits_for(labs: Labs) -> None
     lab.admin("host", "revoke", "host-0", "--yes", "--force")
     assert lab.status()["unheard_hosts"] == []
     eventually("the other is served", lambda: [it["state"] for it in lab.status()["tenants"]] == ["serving"])
+
+
+@pytest.mark.bug("B1960", open="the suspended tenant was served")
+@pytest.mark.parametrize("then", ["mended", "given up"])
+def test_a_host_that_cannot_read_its_heads_is_not_taken_to_have_seen_nothing(labs: Labs, then: str) -> None:
+    lab = labs.start("--copies=1", "--ledger-groups=1", hosts=2, tenants=0)
+    early = create(lab, "early", "--host", "host-0")
+    lab.insist(early, "SET", "k", "v")
+    save_ledger(lab)
+    # The owner hears how far the ledger has got.
+    time.sleep(3)
+    lab.stop("host-0")
+    lab.admin("tenant", "suspend", early.name)
+    late = via(create(lab, "late", "--host", "host-1"), "host-0")
+    lab.stop("host-1")
+    with ledger_going_back(lab):
+        pass
+    heads, aside = lab.disk("host-1") / "heads", lab.disk("host-1") / "heads.unread"
+    bad_block = lab.folder / f"bad-block-{heads.stat().st_ino}"
+    bad_block.touch()
+
+    def says(text: str) -> bool:
+        answer = lab.ask(early, "GET", "k")
+        assert answer != b"v", "the suspended tenant was served"
+        assert "WRONGPASS" not in str(lab.ask(late, "GET", "k")), "the lost tenant was denied"
+        return text in str(answer)
+
+    lab.start("host-0")
+    eventually("the group is forced", lambda: lab.status()["unheard_hosts"] == ["host-1"])
+    for _ in range(2):
+        start_with_read_errors(lab, "host-1", "/no-such-file")
+        eventually("it says why", lambda: says("host-1 cannot read the heads"))
+        assert lab.operate("reinstate", "--yes").returncode != 0
+        # It saves the heads that it sees meanwhile, and keeps the old file.
+        lab.ask(via(early, "host-1"), "GET", "k")
+        eventually("the file is set aside", aside.exists)
+        lab.stop("host-1")
+    (bad_block if then == "mended" else aside).unlink()
+    lab.start("host-1")
+    if then == "mended":
+        await_refusal(lab, early)
+        reinstate(lab)
+        eventually("the suspension holds", lambda: says("SUSPENDED"))
+        assert lab.insist(late, "DBSIZE") == 0
+        eventually("the old file goes", lambda: not aside.exists())
+    else:
+        assert lab.insist(early, "GET", "k") == b"v"
+        create(lab, "next")
+
+
+@pytest.mark.bug("B1961")
+def test_a_loss_that_only_commits_show_stops_their_tenant_and_loses_nothing(labs: Labs) -> None:
+    """A limit: the host's saved landmark is from before the copy, so the group is not forced."""
+    lab = labs.start("--copies=1", "--ledger-groups=1", hosts=2, tenants=0)
+    early = create(lab, "early", "--host", "host-1")
+    lab.insist(early, "SET", "k", "old")
+    with lab.paused("host-1"):
+        heads = {it: it.read_bytes() for it in lab.disk("host-1").glob("heads*")}
+    save_ledger(lab)
+    late = create(lab, "late", "--host", "host-0")
+    for _ in range(3):
+        lab.insist(late, "SET", "k", "new")
+        lab.insist(early, "SET", "k", "new")
+    lab.kill(*lab.hosts)
+    # As a power cut leaves them.
+    for file in lab.disk("host-1").glob("heads*"):
+        file.unlink()
+    for file, content in heads.items():
+        file.write_bytes(content)
+    with ledger_going_back(lab):
+        pass
+    lab.start("host-1")
+    await_refusal(lab, early)
+    assert "WRONGPASS" in str(lab.ask(via(late, "host-1"), "GET", "k"))
+    lab.start("host-0")
+    await_refusal(lab, late)
+    reinstate(lab)
+    assert [lab.insist(it, "GET", "k") for it in (early, late)] == [b"new"] * 2

@@ -1,0 +1,38 @@
+# B1960: a host that could not read its heads passed for one that had seen nothing
+
+## Found by
+
+The model that tested [the forcing of a noticed rewind](../noticed-rewinds.md).
+
+## How it showed
+
+A stand-in saved a tenant's suspension, and the ledger went back. The owner noticed, and the group was forced. The stand-in then started with a read error in its file `heads`.
+The suspended tenant was served, and a lost tenant of the stand-in's got `WRONGPASS`. With three copies it takes that error on each host that saved the change.
+
+## Cause
+
+[B1201](B1201-unreadable-files-passed-for-examined.md) made unread commits count as silence, and left `heads` out. A start that could not read it logged a warning and went on with an empty table. The check after a forcing, the inventory and `reinstate` took that for an answer.
+The first head that the host then saw replaced the file, so a passing error lost it for good.
+
+## Fix
+
+Open. [A patch](B1960-unread-heads.patch) has the design below. With it the tenant waits, the name is not denied and `reinstate` refuses. But the test then fails, since the file is never set aside, perhaps only because that host saves no head. The simulator has not run on it.
+
+Such a file is set aside as `heads.unread`, which each start tries again, and which goes once a fresh file has its heads. Until then the host says in its recollection that it may have seen more, gives no inventory, and counts as silent for `reinstate`.
+Nothing else waits for it, so a bad block stops nobody unless the ledger has lost records too.
+
+## Test
+
+`pytest tests/clients -k B1960`, marked as open.
+
+## Cost of the patch
+
+After a forcing, a lasting bad block in `heads`, however old, stops the group until the operator removes the file and restarts the host, or does without the host. The refusal says so.
+
+## What failed
+
+Two smaller fixes were dropped on paper. A flag in memory is gone at the next restart, and by then so is the file. Never replacing the file lets `heads.new` grow without end.
+
+## What it would leave
+
+Wrong bytes with no error look like a torn tail, and count as a lost disk. So does a second unreadable `heads` while the first is still aside.
