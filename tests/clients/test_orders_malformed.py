@@ -9,6 +9,7 @@ from io import BytesIO
 from pathlib import Path
 
 import pytest
+from fleet import LEVEL
 from lab import Lab, Labs
 
 
@@ -50,7 +51,7 @@ def order_creation(lab: Lab, name: str, secret: str) -> bytes:
             return replies.read(int.from_bytes(replies.read(4), "little"))
 
         send(varint(8) + text("admin"))
-        send(text("0.8.0") + bytes([7, 8, 7, 0, 0, 0]))
+        send(text("any") + bytes([LEVEL - 1, LEVEL, LEVEL - 1, 0, 0, 0]))
         assert receive() == b"\0" and receive()
         # Request 1 is `Order::Create`: after no tenant, with one copy, and not forced.
         send(bytes([1, 1, 2]) + text(name) + b"\0" + text(secret) + varint(1 << 30) + bytes([1, 0]))
