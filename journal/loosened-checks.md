@@ -96,3 +96,43 @@ The first stored fleet of 0.7.0 was made on a busy machine, and 0.7.0 itself ref
 
 The simulator's `a_killed_host_is_replaced_without_waiting_for_a_timeout` took 405 ms of its 400 on two commits. Its takeovers took under 100 ms, and the write after them most of the rest, which was not traced.
 Undoing a reordering at a replica's start gave it back its old schedule, so the margin is still thin. `a_link_of_half_a_megabyte_a_second_carries_only_bytes_that_are_stored` failed on `cb9d3fea` alone, and was not traced either.
+
+## Changed with the fixes of 0.9.0
+
+A model that had written none of these read their changes, and ran none of them. "Decided" means that the release's plan changed the behaviour, or made it a stated limit, before the test was touched.
+
+| Test | Change | Second reader |
+|---|---|---|
+| The slip of a ledger that goes back past new tenants | It ends with the default reinstatement, and fails if there is a choice to make | Looser, and decided: a noticed rewind is a forcing. The check for losses stays. It does not check that only tenants with a commit under way need the operator |
+| `amendments::assert_fails`, and `no_client_under_load_is_given_an_old_answer` | They too take the default, once the right ledger is back | The same |
+| The simulator's `reinstate_all` | It shares its code with the above | As strict |
+| Owners under load, on a ledger that has lost only anchors | They stop, force once and are reinstated, where they repaired the chain | Decided |
+| B1403's and B1602's | They need `--without` for a dead host | Decided |
+| A reported loss outlasts the processes that heard it | It sleeps 1.5 s, where it waited for a file | As strict, but a slow machine can now fail it |
+| B52's, B1201's and B1401's expected failures | The first is deleted, and the others assert the limit | Decided |
+| B1920's append behind a failed first one | It asserts that no such append begins (B1924), and still that the row is kept | As strict. No test plays B1924's power cut itself |
+| Damage to the last witnessed frames | It puts back every lane's file, and needs a change on each replica | Stricter |
+| Usage over relays, moves and crashes | It demands one row for a name, and both rows once it is used again | Stricter |
+| B631's, B162's and B86's expected failures | They assert what the manual states | Decided |
+| B730's story | It cuts the power, and then demands a healed copy | Decided. It does not assert the fault before the cut |
+| B891's upgrade | Two cases are one, with every node restarted and no excuse | Decided, since level 7 is gone |
+| `init` in an empty folder | It must advise `--new-ledger` | Decided |
+| B1067's revoked host | It runs in both kinds of successor | Stricter |
+| B840's and B1021's | They use `tenant recover`, since `archive recover` refuses a fleet with the lost id | Decided |
+| `settled()` in the ledger's tests | It expects the trails to be missing while too few peers are up | Decided, and still exact |
+| B1515's clone, killed twice | It waits 60 s, where its expected failure waited 10 | Looser on time, and fair: its twin waits as long |
+| B4's frozen owner and relay | They demand a true answer, and allow the late write | Decided |
+| Deletions with no running archiver, or after a put-back | They skip, name or retire the archive. An ended archiver now stops one | Decided |
+| Recoveries of a name that was used again (B1062, B1260, B1644) | They are refused without `--id` | Decided |
+| B1468's two copies at one URL, and B894's copy at another | Turned round, and dropped | Decided |
+| B895's lifetime | It allows the stated 8 s | Decided |
+| B1642's unreadable archive | It watches until `status` names the archive, and not for 60 s | It demands more of `status`, but for a shorter time |
+| Five tests of an unfinished upgrade from 0.7.0, in the archive | Deleted | Decided |
+| An outage of the ledger is not an archiver's silence (B936) | Deleted | **Looser, with no decision.** Level 8's watch runs until `upgrade finish`, and has lost this test |
+| A number that waited for the ledger (B894) | It demands `verify` and one id, where it recovered the tenant | **Narrower, with no decision.** It still catches a false put-back, but recovers nothing |
+| An archive's round trip | It expects `forget` to erase as many points as `list` shows, where it expected two | **Slightly looser, with no decision.** The count is no longer independent of the archive |
+
+This reader did not read the changes to the tests of Redis, S3, volumes, `keelbox run` and spares. Other models read most of those. Nobody compared the deleted tests of `test_run_secret_file.py` one by one, or read the changes for B1044, S3's forms and transfers, and the fuzzer's example.
+
+[B1924](bugs/B1924-a-frame-outlasted-the-rows-that-it-relied-on.md)'s fix is right for the case that it names. By reading only, a sibling remains. A row counts as this lap's as soon as a newer anchor is heard, so it is not carried.
+If that anchor's append is still under way when the next frame stops naming the lap before, a power cut can keep only the later one. Damage to the old lap, which alone has the row's earlier anchor, would then go unnoticed.

@@ -3,7 +3,7 @@
 ## The problem
 
 A clone or a recovery writes its files on two hosts, and sends its creation last. If it was cut short, those files lay under an id that the ledger had never seen. A host keeps such files, since the ledger may have lost their
-tenant. So a customer's ciphertext outlasted its deletion ([B1515](bugs/B1515-an-interrupted-clones-files-outlast-deletion.md)). The first fix was a mark on the builder's disk, and testers found five ways round it. All had one cause: only the
+tenant. So a customer's ciphertext outlasted its deletion ([B1515](bugs/B1515-an-interrupted-clones-files-outlast-deletion.md)). The first fix was a mark on the builder's disk, and testing found five ways round it. All had one cause: only the
 builder knew that there had never been such a tenant, and it knew only until it sent the creation.
 
 ## The options

@@ -54,7 +54,7 @@ Level 8 reads only one note, so until `upgrade finish` there is one lane. That i
 - That frames should be aligned to pages. It was not built: it would leave the wait above, unless each sync named its range, and Linux may cache a file in units of many pages. Separate files need neither, and a start already merged its files by the frames' numbers.
 - That the rig would show the collapse to 900 ms. On 16 quiet cores 0.8.0 reaches only 67, and on a machine with a load of 100 it had 265 in one short run. Why a shortage of cores makes it so much worse was not traced.
 
-## What a tester found
+## What testing found
 
 Two faults behind a failed write, which the model of frames does not have: [B1920](bugs/B1920-a-second-append-removed-a-witnesss-old-files.md) and [B1921](bugs/B1921-an-append-counted-without-its-note.md).
 
