@@ -85,8 +85,6 @@ pub(crate) struct Witnessed {
     trailed: Anchors,
     under_way: VecDeque<oneshot::Receiver<io::Result<()>>>,
     durable: u64,
-    /// The newest append that has carried rows over from earlier files.
-    carrier: u64,
     /// A frame's number is this and its append's.
     numbered_from: u64,
     lap: Lap,
@@ -100,6 +98,8 @@ struct Lap {
     first_before: u64,
     /// The append with which it has every row, if that has begun.
     has_all_from: Option<u64>,
+    /// The last append that names the lap before. That is not written over until a later one is durable.
+    leans_until: u64,
     /// Of the anchors that it has vouched for, and their cargo.
     bytes: u64,
 }
@@ -168,9 +168,15 @@ impl Witnessed {
             trailed: Anchors::default(),
             under_way: VecDeque::new(),
             durable: 0,
-            carrier: 0,
             numbered_from: newest.max(noted),
-            lap: Lap { began: Instant::now(), first: 1, first_before: 1, has_all_from: None, bytes: 0 },
+            lap: Lap {
+                began: Instant::now(),
+                first: 1,
+                first_before: 1,
+                has_all_from: None,
+                leans_until: 0,
+                bytes: 0,
+            },
             lap_bytes,
         };
         Ok((witnessed, found))
@@ -231,13 +237,15 @@ impl Witnessed {
         let lap = &mut self.lap;
         let may_end = lap.bytes >= self.lap_bytes / SHORT_LAP_DIVISOR || self.trail.is_overdue();
         let is_long = lap.bytes >= self.lap_bytes || (may_end && lap.began.elapsed() >= SETTLED);
-        let begins_lap = is_long && is_trailed && lap.has_all_from.is_some_and(|it| it <= self.durable);
+        let begins_lap =
+            is_long && is_trailed && lap.has_all_from.is_some() && lap.leans_until < self.durable;
         if begins_lap {
             *lap = Lap {
                 began: Instant::now(),
                 first: number,
                 first_before: lap.first,
                 has_all_from: None,
+                leans_until: 0,
                 bytes: 0,
             };
             // These were heard as if they would go in the other lap.
@@ -250,11 +258,13 @@ impl Witnessed {
             witness.begin_lap();
             self.trail.close();
         } else if lap.has_all_from.is_none() && (is_long || number == 1) {
-            for (anchor, load) in witness.kept_from_earlier_laps() {
-                self.rows.push(&anchor, load);
-                self.carrier = number;
-            }
+            witness.kept_from_earlier_laps().for_each(|(anchor, load)| self.rows.push(&anchor, load));
             lap.has_all_from = Some(number);
+        }
+        // A power cut can keep this frame and lose any that is under way, with the rows that it has brought to this lap.
+        let stands_alone = lap.has_all_from.is_some_and(|it| it.min(number - 1) <= self.durable);
+        if !stands_alone {
+            lap.leans_until = number;
         }
         let vouched = self.vouched.take();
         lap.bytes += vouched.bytes() as u64;
@@ -263,7 +273,7 @@ impl Witnessed {
         self.trailed.clear();
         let first = |is_done_before| if is_done_before { lap.first } else { lap.first_before };
         let [number, needed, end, untrailed] =
-            [number, first(lap.has_all_from.is_some()), self.durable + 1, first(is_trailed && !begins_lap)]
+            [number, first(stands_alone), self.durable + 1, first(is_trailed && !begins_lap)]
                 .map(|it| self.numbered_from + it);
         (
             Frame { number, needs: needed..end, untrailed, rows: mem::take(&mut self.rows), vouched },
@@ -276,8 +286,8 @@ impl Witnessed {
     pub fn begin(&mut self, witness: &mut Witness, syncs: &Histogram) -> Option<Instant> {
         // Lanes are taken and freed in turn, so the next is free unless all are taken.
         let lanes = self.lanes.count();
-        // Frames behind a carrier name no earlier file. One that outlasted it in a power cut would hide damage to those.
-        let may_begin = self.under_way.len() < lanes && self.carrier <= self.durable;
+        // No frame names an earlier start's files, so none may outlast the first, which has their rows, in a power cut.
+        let may_begin = self.under_way.len() < if self.durable == 0 { 1 } else { lanes };
         let append = match (self.has_more() && may_begin).then(|| self.overlap.begin())? {
             Ok(append) => append,
             Err(retry) => return retry,

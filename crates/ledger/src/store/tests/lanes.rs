@@ -110,3 +110,36 @@ async fn an_append_that_counts_is_noted_though_a_later_one_has_failed() {
     folder(&disk).remove(&named(&disk, "witnessed")[1]).unwrap();
     assert!(open(&disk).unwrap().lost.is_set(), "the loss of its frame passes for a power cut");
 }
+
+/// B1924 and B1925. Some of these cuts come as a lap gets the last of the rows that were only in the lap before.
+#[tokio::test(start_paused = true)]
+async fn damage_is_noticed_though_a_power_cut_has_kept_an_append_and_lost_the_one_before() {
+    for (earlier, is_own) in (0..24).flat_map(|count| [(count, false), (count, true)]) {
+        let (disk, mut idle, mut busy) = (formatted(0), writer("idle"), writer("busy"));
+        let store =
+            Store::open(folder_at(Level::NINE, &disk), 3, VOLUME_BYTES / 2, Histogram::new([])).unwrap();
+        store.log.adopt(TERM).await.unwrap();
+        let mut keeper = Keeper::of(&store);
+        [&idle, &busy].into_iter().for_each(|tenant| keeper.admit(tenant));
+        let vouched = idle.anchor();
+        keeper.keep(std::slice::from_ref(&vouched)).await.unwrap();
+        for _ in 0..earlier {
+            keeper.keep(&[busy.anchor()]).await.unwrap();
+        }
+        let held = disk.hold_syncs(Path::new("/disk/group-0/witnessed-"));
+        held.doom_next();
+        assert!(keeper.begin(&if is_own { idle.anchor() } else { busy.anchor() }));
+        let _lost = held.next().await;
+        advance(Duration::from_millis(10)).await;
+        let _kept = if keeper.begin(&busy.anchor()) { Some(held.next().await) } else { None };
+        let after = disk.copy_after_power_cut(Loss::All);
+        assert!(!open(&after.copy()).unwrap().lost.is_set(), "a power cut passes for damage");
+        for name in named(&after, "witnessed") {
+            let damaged = after.copy();
+            folder(&damaged).remove(&name).unwrap();
+            let store = open(&damaged).unwrap();
+            let has_row = store.take_witness().0.kept().any(|row| row.0.tenant() == vouched.tenant());
+            assert!(has_row || store.lost.is_set(), "{name} after {earlier} appends, {is_own}");
+        }
+    }
+}

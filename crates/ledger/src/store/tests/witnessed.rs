@@ -19,6 +19,11 @@ impl Keeper {
         Self { witness, disk, trail: Some(store.trail.clone()) }
     }
 
+    /// Gives a new tenant its row, as Raft does.
+    pub fn admit(&mut self, tenant: &Writer) {
+        self.witness.apply(Change::Appended(tenant.head.fence.clone(), Cargo::default()));
+    }
+
     pub async fn keep(&mut self, anchors: &[Record]) -> io::Result<()> {
         self.keep_with(anchors, Load::default()).await
     }
