@@ -63,12 +63,14 @@ def test_status_names_the_host_that_a_forced_group_waits_for(labs: Labs) -> None
     eventually("the other is served", lambda: [it["state"] for it in lab.status()["tenants"]] == ["serving"])
 
 
-@pytest.mark.bug("B1960", open="the suspended tenant was served")
+@pytest.mark.bug("B1960")
 @pytest.mark.parametrize("then", ["mended", "given up"])
 def test_a_host_that_cannot_read_its_heads_is_not_taken_to_have_seen_nothing(labs: Labs, then: str) -> None:
     lab = labs.start("--copies=1", "--ledger-groups=1", hosts=2, tenants=0)
     early = create(lab, "early", "--host", "host-0")
     lab.insist(early, "SET", "k", "v")
+    # So that the stand-in has a head to save at each start.
+    create(lab, "own", "--host", "host-1")
     save_ledger(lab)
     # The owner hears how far the ledger has got.
     time.sleep(3)

@@ -226,8 +226,8 @@ impl Env {
 
     /// Fails if any host has seen a head that the ledger lacks. That tells more than a stamp, and an operator may be acting on it.
     pub(super) async fn require_none_seen(&self, head: &Head) -> Result<(), Error> {
-        for (_, lineages) in self.mirrors.canvass(head).await {
-            lineages.iter().flatten().for_each(|lineage| self.mirrors.seen().note(lineage.head()));
+        for (lineages, _) in self.mirrors.canvass(head).await.into_iter().flat_map(|it| it.1) {
+            lineages.iter().for_each(|lineage| self.mirrors.seen().note(lineage.head()));
         }
         self.head(&head.descriptor().name).await.map(drop)
     }

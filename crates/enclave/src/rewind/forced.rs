@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::{
-    LEDGER_WENT_BACK, Sighting, level8,
+    LEDGER_WENT_BACK, Sighting, cannot_recall, level8,
     stamps::{self, Stamps},
     voids,
 };
@@ -128,7 +128,7 @@ impl Env {
     pub(super) async fn require_nothing_beyond(&self, head: &Head) -> Result<(), Error> {
         let (answers, seen) =
             tokio::join!(self.hear_holders(head, head.descriptor().holders()), self.mirrors.canvass(head));
-        let lineages = seen.iter().flat_map(|(_, lineages)| lineages.iter().flatten());
+        let lineages = seen.iter().flat_map(|(_, answer)| answer.iter().flat_map(|it| &it.0));
         lineages.for_each(|lineage| self.mirrors.seen().note(lineage.head()));
         if !self.mirrors.seen().beyond(head).is_empty() {
             self.read_head(&head.descriptor().name).await?;
@@ -143,9 +143,11 @@ impl Env {
         let silent =
             Vec::from_iter(seen.iter().filter(|(_, it)| it.is_none()).map(|(host, _)| host.as_str()));
         let silent = (!silent.is_empty()).then(|| format!("there is no answer from {}", silent.join(", ")));
+        let partial = seen.iter().filter(|(_, it)| matches!(it, Some((_, true)))).map(|(host, _)| host);
+        let partial = partial.chain(self.mirrors.has_unread_heads().then_some(&self.me.host));
         let evidence = Evidence {
             loss: ahead.map_or(Loss::None, |_| Loss::OneLine),
-            unheard: failed.chain(silent).collect(),
+            unheard: failed.chain(silent).chain(partial.map(cannot_recall)).collect(),
         };
         match evidence.judge(Asker::Anyone) {
             Ruling::Serve => Ok(()),

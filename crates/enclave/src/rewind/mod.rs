@@ -20,7 +20,7 @@ mod voids;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use keelbox_chain::{Head, TenantName};
+use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_mirror::{Lost, Reading};
 use keelbox_wire::Services;
 use tokio::{sync::Notify, time::timeout};
@@ -107,19 +107,26 @@ impl Env {
     }
 
     /// The heads of these names, or of all, that this host has seen published and that the ledger lacks now.
-    pub async fn recheck(&self, names: Option<&[TenantName]>) -> Vec<Lost> {
+    pub async fn recheck(&self, names: Option<&[TenantName]>) -> Result<Vec<Lost>, Error> {
+        if self.mirrors.has_unread_heads() {
+            return Err(Error::TryAgain(cannot_recall(&self.me.host)));
+        }
         let seen = self.mirrors.seen();
         let Some(names) = names else {
             self.mirrors.check_heads().await;
-            return seen.lost();
+            return Ok(seen.lost());
         };
         let known = names.iter().filter(|name| seen.knows(name));
-        join_all(known.map(|name| self.mirrors.read_head(name)))
-            .await
-            .into_iter()
-            .flat_map(|it| it.lost)
-            .collect()
+        let readings = join_all(known.map(|name| self.mirrors.read_head(name))).await;
+        Ok(readings.into_iter().flat_map(|it| it.lost).collect())
     }
+}
+
+fn cannot_recall(host: &HostName) -> String {
+    format!(
+        "{host} cannot read the heads that it has seen: restart it once its disk is mended, or without its file \
+         `heads.unread` (or else `heads`) to give them up"
+    )
 }
 
 fn went_back(Lost { head, in_ledger, .. }: &Lost) -> Error {

@@ -146,9 +146,10 @@ impl Env {
         let (me, mut others) = (&self.me.host, self.mirrors.other_hosts());
         let Roll { newest, unheard, kept } = self.ledger.roll(group, About::Keeper(me.clone())).await;
         let (own, is_whole) = self.kept_of(group);
-        if is_whole && unheard.contains(me)
-            || own != kept.into_iter().map(|(_, name, id)| (name, id)).collect()
-        {
+        let is_due = is_whole && unheard.contains(me)
+            || own != kept.into_iter().map(|(_, name, id)| (name, id)).collect();
+        // An inventory would say that it keeps nothing else.
+        if is_due && !self.mirrors.has_unread_heads() {
             self.mirrors.check_group(group).await;
             let ((kept, is_whole), others) =
                 (self.kept_of(group), self.mirrors.other_hosts().into_keys().collect());

@@ -11,6 +11,9 @@
 //!
 //! A head outlives the process once it is written, so no write waits for a sync. A fresh file takes the writes at once, as
 //! `heads.new`, and gets its name when it has been synced. A start reads both.
+//!
+//! A file that a start cannot read is not replaced, but set aside as `heads.unread`, which each start tries too. Until one has
+//! read it, the host cannot say what it has not seen.
 
 use std::{
     io,
@@ -43,6 +46,7 @@ const FORMAT: u8 = 2;
 const MEMO_TAG: u8 = 0;
 const NAME: &str = "heads";
 const FRESH_NAME: &str = "heads.new";
+const UNREAD_NAME: &str = "heads.unread";
 const MAX_FILE_BYTES: u64 = 256 << 20;
 /// The file is written afresh when it has grown by this much, and by its own size.
 const GROWTH_BYTES: u64 = 32 << 10;
@@ -70,6 +74,17 @@ pub struct HeadsFile {
     begun: Notify,
     /// The named file has been this fleet's, or missing, in this process's time.
     was_ours: AtomicBool,
+    earlier: Mutex<Earlier>,
+}
+
+/// How far the files of earlier processes have been read.
+#[derive(Clone, Copy, PartialEq)]
+enum Earlier {
+    Untried,
+    Unread,
+    /// With one that was set aside, which goes once a fresh file has its heads.
+    Regained,
+    Read,
 }
 
 struct Appending {
@@ -99,6 +114,7 @@ impl HeadsFile {
             saves: Default::default(),
             begun: Notify::new(),
             was_ours: AtomicBool::default(),
+            earlier: Mutex::new(Earlier::Untried),
         })
     }
 
@@ -108,8 +124,13 @@ impl HeadsFile {
 
     /// Blocking. Reads what an earlier process saved.
     pub fn load(&self) -> io::Result<()> {
-        let Contents { heads, memos } = contents(&self.store)?;
-        // The named file's come first.
+        let found = contents(&self.store);
+        let is_whole = found.as_ref().is_ok_and(|it| !it.is_partial);
+        if !is_whole {
+            self.note_earlier(Earlier::Unread);
+        }
+        let Contents { heads, memos, has_aside, .. } = found?;
+        // The oldest file's come first.
         self.was_ours.fetch_or(!self.are_of_another_fleet(heads.iter().take(1).map(|it| &it.0)), SeqCst);
         if let Some((ledger, key)) = self.memos.get() {
             let signed = memos.iter().rev().filter_map(|entry| entry.split_first_chunk());
@@ -140,7 +161,23 @@ impl HeadsFile {
             }
         }
         self.seen.table.lock().unsaved.clear();
+        if is_whole {
+            self.note_earlier(if has_aside { Earlier::Regained } else { Earlier::Read });
+        }
         Ok(())
+    }
+
+    /// What has been read once is in memory, whatever a later read gives.
+    fn note_earlier(&self, now: Earlier) {
+        let mut earlier = self.earlier.lock();
+        if matches!(*earlier, Earlier::Untried | Earlier::Unread) {
+            *earlier = now;
+        }
+    }
+
+    /// Whether an earlier process may have seen heads that this one could not read.
+    pub fn has_unread(&self) -> bool {
+        *self.earlier.lock() == Earlier::Unread
     }
 
     /// Writes each change, at once unless the host is busy.
@@ -324,6 +361,10 @@ impl HeadsFile {
             *open = Some(appending);
             return disk.sync_dir(dir).map(|()| true);
         }
+        let (earlier, aside) = (*self.earlier.lock(), dir.join(UNREAD_NAME));
+        if earlier == Earlier::Unread && disk.size(&aside).is_err() && disk.size(&dir.join(NAME)).is_ok() {
+            disk.rename(&dir.join(NAME), &aside)?;
+        }
         disk.rename(&dir.join(FRESH_NAME), &dir.join(NAME))?;
         self.was_ours.store(true, SeqCst);
         *open = Some(Appending { is_fresh: false, ..appending });
@@ -333,7 +374,11 @@ impl HeadsFile {
         if self.seen.table.lock().has_dropped {
             self.seen.changed.notify_one();
         }
-        disk.sync_dir(dir).map(|()| true).inspect_err(|_| *self.open.lock() = None)
+        disk.sync_dir(dir).inspect_err(|_| *self.open.lock() = None)?;
+        if earlier == Earlier::Regained && disk.remove(&aside).is_ok() {
+            *self.earlier.lock() = Earlier::Read;
+        }
+        Ok(true)
     }
 
     /// Blocking.
@@ -377,6 +422,9 @@ impl HeadsFile {
 struct Contents {
     heads: Vec<(Lineage, [u8; 32])>,
     memos: Vec<Vec<u8>>,
+    /// A file that has been synced cannot be read.
+    is_partial: bool,
+    has_aside: bool,
 }
 
 /// Blocking. Each head in a disk's files that can be read, with its MAC unchecked.
@@ -386,13 +434,19 @@ pub fn entries(store: &Store) -> io::Result<Vec<(Lineage, [u8; 32])>> {
 
 fn contents(store: &Store) -> io::Result<Contents> {
     let read = |name| contents_of(store, &store.disk_dir().join(name));
-    // One file that cannot be read must not hide the other.
-    let (mut all, fresh) = match (read(NAME), read(FRESH_NAME).unwrap_or_default()) {
-        (Err(error), fresh) if fresh.heads.is_empty() => return Err(error),
-        (named, fresh) => (named.unwrap_or_default(), fresh),
+    let (named, fresh, aside) = (read(NAME), read(FRESH_NAME).unwrap_or_default(), read(UNREAD_NAME));
+    let (is_partial, aside) = (named.is_err() || aside.is_err(), aside.unwrap_or_default());
+    let has_aside = !aside.heads.is_empty();
+    // One file that cannot be read must not hide the others.
+    let named = match named {
+        Err(error) if fresh.heads.is_empty() && !has_aside => return Err(error),
+        named => named.unwrap_or_default(),
     };
-    all.heads.extend(fresh.heads);
-    all.memos.extend(fresh.memos);
+    let mut all = Contents { is_partial, has_aside, ..Contents::default() };
+    for file in [aside, named, fresh] {
+        all.heads.extend(file.heads);
+        all.memos.extend(file.memos);
+    }
     Ok(all)
 }
 

@@ -43,7 +43,7 @@ impl Lenders {
         let (Memo { hosts, milestones, voids, .. }, lineages) =
             (memo.ok()?, lineages.transpose().ok()?.unwrap_or_default());
         let voids = voids.into_values().flatten().collect();
-        Some(Recollection { hosts, milestones, landmarks: Vec::new(), voids, lineages })
+        Some(Recollection { hosts, milestones, landmarks: Vec::new(), voids, lineages, is_partial: false })
     }
 }
 

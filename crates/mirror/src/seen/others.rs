@@ -28,6 +28,8 @@ pub(super) struct Recollection {
     /// These two are of the tenant that was asked about.
     pub voids: Vec<Digest>,
     pub lineages: Vec<Lineage>,
+    /// It may have seen more, in a file that it cannot read.
+    pub is_partial: bool,
 }
 
 pub(crate) struct Lenders {
@@ -46,9 +48,9 @@ fn subject(head: &Head) -> Subject {
 }
 
 impl Mirrors {
-    /// What each other host has seen of `head`'s tenant, or `None` if it is silent. They are all those that the ledger lists,
-    /// or that any of them has ever heard of.
-    pub async fn canvass(&self, head: &Head) -> Vec<(HostName, Option<Vec<Lineage>>)> {
+    /// What each other host has seen of `head`'s tenant, with whether it may have seen more, or `None` if it is silent.
+    /// They are all those that the ledger lists, or that any of them has ever heard of.
+    pub async fn canvass(&self, head: &Head) -> Vec<(HostName, Option<(Vec<Lineage>, bool)>)> {
         let (host, mut answers) = (&self.host, BTreeMap::new());
         let _ = tokio::time::timeout(DEADLINE, host.ledger.hosts()).await;
         loop {
@@ -58,6 +60,11 @@ impl Mirrors {
             }
             answers.extend(round.into_iter().map(|(name, it)| (name, it.map(|it| host.learn(it)))));
         }
+    }
+
+    /// Whether this host may have seen more than it can tell. Level 8 does not ask.
+    pub fn has_unread_heads(&self) -> bool {
+        self.host.heads.has_unread() && self.host.machine.levels.allow(Level::NINE)
     }
 
     /// Learns the hosts, milestones and landmarks that `hosts` know of.
@@ -91,7 +98,7 @@ impl Host {
             (voids, self.heads.seen.of_tenant(&name, tenant))
         };
         let (voids, lineages) = about.map(of_tenant).unwrap_or_default();
-        Recollection { hosts, milestones, landmarks, voids, lineages }
+        Recollection { hosts, milestones, landmarks, voids, lineages, is_partial: self.heads.has_unread() }
     }
 
     async fn ask_to_recollect(&self, host: &HostName, address: &str, about: Subject) -> Option<Recollection> {
@@ -115,13 +122,13 @@ impl Host {
         hosts.into_keys().zip(answers).collect()
     }
 
-    /// Takes in what is of the fleet, and returns the lineages.
+    /// Takes in what is of the fleet, and returns the rest.
     fn learn(
         &self,
-        Recollection { hosts, milestones, landmarks, lineages, .. }: Recollection,
-    ) -> Vec<Lineage> {
+        Recollection { hosts, milestones, landmarks, lineages, is_partial, .. }: Recollection,
+    ) -> (Vec<Lineage>, bool) {
         Memo { hosts, milestones, landmarks, ..Memo::default() }.teach(&self.ledger);
-        lineages
+        (lineages, is_partial)
     }
 
     /// Takes in the memos of those hosts that are `chosen`, and answer.

@@ -104,7 +104,7 @@ pub(super) async fn obey(
             // A refused tenant's owner fences too.
             enclave.tenant(&name).await?.served().await?;
         }
-        Order::Recheck(names) => return Ok(Outcome::Lost(env.recheck(names.as_deref()).await)),
+        Order::Recheck(names) => return env.recheck(names.as_deref()).await.map(Outcome::Lost),
         Order::Seen(tenants) => {
             let seen = tenants.iter().flat_map(|(name, tenant)| env.mirrors.seen().of_tenant(name, *tenant));
             return Ok(Outcome::Seen(seen.collect()));
