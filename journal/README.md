@@ -198,7 +198,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 
 ## Bugs
 
-[The list of bugs](bugs/README.md) has a page for each one that has been found since 0.4.0, and [what the fixes cost](cost-of-0.5.0.md) has their measured price, as does [this page](cost-of-0.8.0.md) for 0.8.0.
+[The list of bugs](bugs/README.md) has a page for each one that has been found since 0.4.0, and [what the fixes cost](cost-of-0.5.0.md) has their measured price, as do the pages for [0.8.0](cost-of-0.8.0.md) and [0.9.0](cost-of-0.9.0.md).
 [The checks that had been loosened](loosened-checks.md) says what became of each. [Settled limits](settled-limits.md) lists the bugs that are not Keelbox's to fix.
 
 Each of the earlier pages lists what was wrong, how it was found, and its regression test: [the region](bugs-region.md), [mirrors](bugs-mirrors.md),
