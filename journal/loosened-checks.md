@@ -136,3 +136,5 @@ This reader did not read the changes to the tests of Redis, S3, volumes, `keelbo
 
 [B1924](bugs/B1924-a-frame-outlasted-the-rows-that-it-relied-on.md)'s fix is right for the case that it names. By reading only, a sibling remains. A row counts as this lap's as soon as a newer anchor is heard, so it is not carried.
 If that anchor's append is still under way when the next frame stops naming the lap before, a power cut can keep only the later one. Damage to the old lap, which alone has the row's earlier anchor, would then go unnoticed.
+
+That sibling was then reproduced and fixed, as [B1925](bugs/B1925-a-row-left-its-lap-with-a-torn-append.md), whose test plays both power cuts. B936's test is back, on 0.8.0's stored fleet, and B894's recovers its tenant again.

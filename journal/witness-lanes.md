@@ -58,4 +58,4 @@ Level 8 reads only one note, so until `upgrade finish` there is one lane. That i
 
 Two faults behind a failed write, which the model of frames does not have: [B1920](bugs/B1920-a-second-append-removed-a-witnesss-old-files.md) and [B1921](bugs/B1921-an-append-counted-without-its-note.md).
 
-The same reader found one more gap, which 0.8.0 has too: [B1924](bugs/B1924-a-frame-outlasted-the-rows-that-it-relied-on.md). The model has no laps and no failed writes, and so could show none of the three.
+The same reader found one more gap, which 0.8.0 has too: [B1924](bugs/B1924-a-frame-outlasted-the-rows-that-it-relied-on.md). A second reader found its sibling, [B1925](bugs/B1925-a-row-left-its-lap-with-a-torn-append.md). The model has no laps and no failed writes, and so could show none of the four.

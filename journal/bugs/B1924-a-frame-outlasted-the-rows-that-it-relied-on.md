@@ -14,7 +14,7 @@ A frame stops naming the lap before once the append that carries its rows has be
 
 ## Fix
 
-No append begins while one that carries rows is under way.
+No append begins behind a start's first. Within a start, the same wait was the first fix. [B1925](B1925-a-row-left-its-lap-with-a-torn-append.md)'s has replaced it.
 
 ## Test
 
@@ -22,8 +22,8 @@ No append begins while one that carries rows is under way.
 
 ## Cost
 
-One append is not overlapped at each start, and in each lap that still needs rows of the lap before. That is rare while there is a leader, since Raft takes every row within a second.
+One append is not overlapped at each start.
 
 ## What was rejected
 
-Naming the old lap until the carrier is durable. The newest whole frame could then name a lap that a later, torn one has begun to write over, and a plain power cut would pass for damage.
+Naming the old lap until the carrier is durable. The newest whole frame could then name a lap that a later, torn one has begun to write over, and a plain power cut would pass for damage. That rejection was wrong: the next lap need only wait a little longer.

@@ -16,16 +16,14 @@ The first head that the host then saw replaced the file, so a passing error lost
 
 ## Fix
 
-Open. [A patch](B1960-unread-heads.patch) has the design below. With it the tenant waits, the name is not denied and `reinstate` refuses. But the test then fails, since the file is never set aside, perhaps only because that host saves no head. The simulator has not run on it.
-
 Such a file is set aside as `heads.unread`, which each start tries again, and which goes once a fresh file has its heads. Until then the host says in its recollection that it may have seen more, gives no inventory, and counts as silent for `reinstate`.
 Nothing else waits for it, so a bad block stops nobody unless the ledger has lost records too.
 
 ## Test
 
-`pytest tests/clients -k B1960`, marked as open.
+`pytest tests/clients -k B1960`. Its first form waited for the file to be set aside by a host that had no head to save, and so rightly never replaced it. That host now has a tenant of its own.
 
-## Cost of the patch
+## Cost
 
 After a forcing, a lasting bad block in `heads`, however old, stops the group until the operator removes the file and restarts the host, or does without the host. The refusal says so.
 
@@ -33,6 +31,6 @@ After a forcing, a lasting bad block in `heads`, however old, stops the group un
 
 Two smaller fixes were dropped on paper. A flag in memory is gone at the next restart, and by then so is the file. Never replacing the file lets `heads.new` grow without end.
 
-## What it would leave
+## What is left
 
 Wrong bytes with no error look like a torn tail, and count as a lost disk. So does a second unreadable `heads` while the first is still aside.

@@ -679,7 +679,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1905](B1905-volumes-that-rewrote-together-were-lost.md) | Volumes that rewrote together at the quota were lost | fixed |
 | [B1910](B1910-a-rotation-uncovers-the-secret.md) | A rotation uncovered a secret that was mounted as a single file | fixed |
 | [B1911](B1911-the-secret-is-the-programs-input.md) | The secret was the program's input | fixed |
-| [B1912](B1912-a-jobs-daemon-vouches-for-cut-output.md) | A job that left a daemon got 0 for cut output | fixed in part; the rest is open |
+| [B1912](B1912-a-jobs-daemon-vouches-for-cut-output.md) | A job that left a daemon got 0 for cut output | fixed in part; the rest is a limit |
 | [B1913](B1913-ctrl-c-crashes-a-containers-first-process.md) | Ctrl-C crashed `keelbox` as a container's first process | fixed |
 | [B1914](B1914-a-probe-of-a-port-fails-a-job.md) | A probe of a port failed a job | fixed |
 | [B1920](B1920-a-second-append-removed-a-witnesss-old-files.md) | A second append removed a witness's old files after the first had failed | fixed |
@@ -687,7 +687,17 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1922](B1922-the-guide-called-a-run-safe-from-resends.md) | The guide called a run's program safe from resent writes | a limit |
 | [B1923](B1923-a-drain-took-its-own-booking-for-no-room.md) | A slow drain took its own booking for a lack of room | fixed |
 | [B1924](B1924-a-frame-outlasted-the-rows-that-it-relied-on.md) | A witness's frame could outlast the rows that it relied on | fixed |
+| [B1925](B1925-a-row-left-its-lap-with-a-torn-append.md) | A row left its lap with an append that was torn | fixed |
 | [B1930](B1930-bulk-loads-were-refused.md) | Bulk loads by redis-py were refused halfway | fixed in part; the rest is a limit |
 | [B1931](B1931-small-writes-waited-for-long-sweeps.md) | Small writes waited for long steps of the sweep | fixed |
 | [B1940](B1940-a-replacement-copies-trails-for-ever.md) | A replacement with little room copies trails for ever | fixed |
 | [B1941](B1941-an-old-authority-issues-for-a-lost-ledger.md) | A backup of `authority.toml` from before a recovery issues files for the lost ledger | fixed |
+| [B1950](B1950-unreported-commits-made-an-old-copy-current.md) | Commits that the ledger never heard of made an old copy current | fixed |
+| [B1951](B1951-hosts-relied-on-a-point-that-the-ledger-lacked.md) | The hosts relied on a point that the ledger had not heard of | fixed |
+| [B1952](B1952-a-forced-ledger-forgot-the-archive.md) | After a ledger was forced, a deletion left its last writes out | fixed |
+| [B1953](B1953-an-unheard-hosts-tenant-was-marked-deleted.md) | A tenant whose host was not heard was marked deleted | fixed |
+| [B1960](B1960-unread-heads-passed-for-none.md) | A host that could not read its heads passed for one that had seen nothing | fixed |
+| [B1961](B1961-a-loss-shown-without-a-landmark.md) | A host refused a tenant for a rewind, and the group was not forced | a limit |
+| [B1970](B1970-a-replacement-copies-one-part-at-a-time.md) | A replacement copies one part of a trail at a time | fixed |
+| [B1971](B1971-two-replacements-trust-each-others-trails.md) | Two replacements in a group of five take each other for a whole trail | fixed |
+| [B1980](B1980-a-host-that-missed-the-leader-was-handed-tenants.md) | A host that missed the leader was handed tenants | fixed |

@@ -231,6 +231,27 @@ def test_a_deletion_goes_on_waiting_when_the_upgrade_is_finished(tmp_path: Path)
         assert archived_key(tmp_path, fleet, tenant.name) == b"last"
 
 
+@pytest.mark.bug("B936")
+def test_at_level_8_an_outage_of_the_ledger_is_not_an_archivers_silence(tmp_path: Path) -> None:
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.8.0.tar.xz", tmp_path)
+    with started(tmp_path, None) as nodes, ThreadPoolExecutor() as pool:
+        tenant = (fleet := settled(tmp_path, tenants=2)).tenants[1]
+        with archiver_of(tmp_path, "1s") as archiver:
+            archiver.send_signal(signal.SIGSTOP)
+            fleet.redis(tenant).set("key", "last")
+            deleted = pool.submit(
+                succeeds, tmp_path, "tenant", "delete", tenant.name, "--yes", "--timeout=90s"
+            )
+            for pause, order in (1, signal.SIGSTOP), (10, signal.SIGCONT):
+                time.sleep(pause)
+                for replica in nodes[:3]:
+                    replica.send_signal(order)
+            within(3, deleted.done)
+            archiver.send_signal(signal.SIGCONT)
+            deleted.result()
+        assert archived_key(tmp_path, fleet, tenant.name) == b"last"
+
+
 @pytest.mark.bug("B1645")
 def test_an_archiver_that_never_opened_its_archive_leaves_no_lag(tmp_path: Path) -> None:
     shutil.unpack_archive(Path(__file__).parent / "upgrades/0.8.0.tar.xz", tmp_path)

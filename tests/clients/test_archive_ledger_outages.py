@@ -84,6 +84,7 @@ def test_a_number_that_waited_for_the_ledger_is_not_set_against_a_later_one(labs
     time.sleep(3)
     archive.command("archive", "verify")
     assert len(registered(lab)) == 1
+    assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"value"
 
 
 @pytest.mark.bug("B936")
