@@ -106,3 +106,37 @@ These ran with development builds, on a busy machine.
 
 [Evidence](../docs/internals/evidence.md#current-results) has the last runs. Their fuzzers were built without link-time optimisation, since with it no target had linked after 14 minutes of processor time.
 `.ci/run` failed one test at `037538bd`, at a load of about 340: a script of `test_garbage_is_collected_by_its_bytes` got an error, whose text was not kept. It takes 0.3 s of its 1 s at a load of 100, so that limit is the likely cause.
+
+## 0.8.0
+
+The product's code is that of `ed891f6c`, and a row names any earlier commit that it used. The checks ran side by side on 32 cores, at a load of about 60 to 340.
+
+| Check | Result |
+|---|---|
+| A recorder that a testing model extended: planned changes, a forced ledger, and limits and roles | No violation. It covers 158 of the 301 listed promises, many only in part |
+| The same, with kills, power cuts, partitions and bad disks | No write was lost. It **failed** because its own program did not expect `ENOSPC` on a full disk |
+| The recorder that it extends: those faults, and every host going back | No violation |
+| The same, with no faults | It **failed**: one key lived 13 ms longer than is allowed ([B1701](bugs/B1701-a-lifetime-began-late-on-a-busy-machine.md)) |
+| The hostile host, 17 rounds of 3 minutes, 8 of them at `037538bd` | None of 6.8 million acknowledged writes was lost. One round **failed**, as [B662](bugs/B662-logins-timed-out-beside-a-flood.md) |
+| The simulator, 11,675 seeds from 5,000,000 | None failed |
+| The simulator, 51,725 seeds from 4,000,000, at `ca7bafc4` | Three **failed**, since a host kept a needless copy ([B1700](bugs/B1700-a-bad-block-keeps-an-old-copy.md)) |
+| The models, at the tests' sizes, at `037538bd` | No counterexample. The larger searches were not run |
+| 18 fuzzers, for 3 minutes each | No failure |
+| `scripts/roll` from 0.7.0, without faults and with them | None of 245,647 and 246,590 answers was wrong. The longest outages were 1.3 and 2.7 s |
+| `tests/filesystems`, which `.ci/run` leaves out | 49 tests pass, and one fails as expected |
+| The 169 scripts that showed 0.7.0's bugs | 161 show nothing. Three still **show** B879 and B913. Five assume 0.7.0's level or steps, and show nothing once adapted |
+| The demo in a fresh clone, and an install from a git URL | Both work |
+
+[The list of bugs](bugs/README.md) gives each one's state, and its page says what was tried.
+
+| State | Bugs |
+|---|---|
+| Fixed | 556 |
+| Fixed in part, with the rest open | 60 |
+| A limit, wholly or in part | 11 |
+| Not a fault | B108, B172 and B1303 |
+| Open: a fix was built, and failed | B230 |
+| Open: no fix was built | B162, B879, B1004, B1161, B1220, B1400, B1648, B1663, B1665 to B1667 and B1700 |
+| Open: the cause is not known | B501, B597, B662 and B1701 |
+
+[The changelog](../CHANGELOG.md) says what the fixes cost in speed, availability and formats. [The journal](cost-of-0.8.0.md) has every timed run beside 0.7.0.
