@@ -698,6 +698,8 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1953](B1953-an-unheard-hosts-tenant-was-marked-deleted.md) | A tenant whose host was not heard was marked deleted | fixed |
 | [B1960](B1960-unread-heads-passed-for-none.md) | A host that could not read its heads passed for one that had seen nothing | fixed |
 | [B1961](B1961-a-loss-shown-without-a-landmark.md) | A host refused a tenant for a rewind, and the group was not forced | a limit |
+| [B1962](B1962-a-host-with-unread-heads-withholds-the-rest.md) | A host with an unread file withholds the heads that it does have | open |
+| [B1963](B1963-an-unreadable-fresh-file-stops-sign-ups.md) | An unreadable `heads.new` stops a host's sign-ups | open |
 | [B1970](B1970-a-replacement-copies-one-part-at-a-time.md) | A replacement copies one part of a trail at a time | fixed |
 | [B1971](B1971-two-replacements-trust-each-others-trails.md) | Two replacements in a group of five take each other for a whole trail | fixed |
 | [B1980](B1980-a-host-that-missed-the-leader-was-handed-tenants.md) | A host that missed the leader was handed tenants | fixed |
