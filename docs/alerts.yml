@@ -4,7 +4,7 @@
 #     scrape_interval: 5s
 #     scheme: https
 #     tls_config: { ca_file: ca.pem }
-#     static_configs: [{ targets: ["host-0.example.com:7501", "ledger-0.example.com:7401"] }]
+#     file_sd_configs: [{ files: [prometheus-targets.json] }]    # `keelbox init` writes it, and ca.pem
 #
 # Each alert's "runbook" names a section of operators.md.
 groups:

@@ -41,6 +41,11 @@ paths:
       summary: Show every tenant's stored bytes, requests and traffic
       description: Requests and traffic are totals since the tenant was created.
       x-role: viewer
+      parameters:
+        - name: tenant
+          in: query
+          description: Only those that have had this name
+          schema: {$ref: "#/components/schemas/Name"}
       responses:
         "200":
           description: The totals
@@ -56,9 +61,19 @@ paths:
           in: query
           description: Only those that this host owns
           schema: {$ref: "#/components/schemas/Name"}
+        - name: after
+          in: query
+          description: Only those whose names come after this one, by their bytes. No tenant need have it
+          schema: {$ref: "#/components/schemas/Name"}
+        - name: limit
+          in: query
+          description: At most this many. By default, all
+          schema: {type: integer, minimum: 1}
       responses:
         "200":
-          description: All of them, in the order of their names
+          description: In the order of their names
+          headers:
+            Link: {description: 'The next page, as `<PATH>; rel="next"`, if there is one', schema: {type: string}}
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Tenant"}}}}
         default: {$ref: "#/components/responses/Error"}
     post:
@@ -66,7 +81,21 @@ paths:
       summary: Create a tenant
       x-role: provisioner
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
-      requestBody: {$ref: "#/components/requestBodies/NewTenant"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              additionalProperties: false
+              properties:
+                name: {$ref: "#/components/schemas/Name"}
+                quota_bytes: {$ref: "#/components/schemas/Count", description: By default 16 GiB}
+                host: {$ref: "#/components/schemas/Name", description: By default a lightly loaded one}
+                requests_per_second: {$ref: "#/components/schemas/Limit"}
+                traffic_bytes_per_second: {$ref: "#/components/schemas/Limit"}
+                connections: {$ref: "#/components/schemas/Limit"}
       responses:
         "201": {$ref: "#/components/responses/Created"}
         default: {$ref: "#/components/responses/Error"}
@@ -118,6 +147,69 @@ paths:
       responses:
         "201": {$ref: "#/components/responses/Created"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/points:
+    parameters: [{$ref: "#/components/parameters/Tenant"}]
+    get:
+      operationId: listPoints
+      summary: List the points in the archive from which a tenant can be recovered, even a deleted one
+      description: A process that has no `--archive` answers 409.
+      x-role: viewer
+      parameters:
+        - name: id
+          in: query
+          description: Which tenant, if several have had the name. By default, the last
+          schema: {$ref: "#/components/schemas/Id"}
+      responses:
+        "200":
+          description: Oldest first. A new tenant has none yet
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Point"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/recover:
+    parameters: [{$ref: "#/components/parameters/Tenant"}]
+    post:
+      operationId: recoverTenant
+      summary: Make a new tenant from one of this one's points, and leave this one as it is
+      description: The reply comes once the new tenant is served. A process that has no `--archive` answers 409.
+      x-role: operator
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              additionalProperties: false
+              properties:
+                name:
+                  description: The new tenant's, which must be free
+                  $ref: "#/components/schemas/Name"
+                at:
+                  description: 'A point''s `time`. Any other time with a zone, or such as "10min ago", means the last point before it. By default, the newest'
+                  type: string
+                id:
+                  description: Which tenant, if several have had the name. By default, the last
+                  $ref: "#/components/schemas/Id"
+                quota_bytes:
+                  description: By default the one that it had then
+                  $ref: "#/components/schemas/Count"
+                host:
+                  description: By default a lightly loaded one
+                  $ref: "#/components/schemas/Name"
+      responses:
+        "201":
+          description: The tenant is served. A repeat gets this too
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Created"
+                  - type: object
+                    required: [time, warnings]
+                    properties:
+                      time: {type: [string, "null"], format: date-time, description: The point's. Null for a repeat}
+                      warnings: {type: array, items: {type: string}, description: "For the operator, such as that the archive is an old copy"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tenants/{tenant}/rotate-secret:
     parameters: [{$ref: "#/components/parameters/Tenant"}]
     post:
@@ -136,6 +228,30 @@ paths:
                   name: {$ref: "#/components/schemas/Name"}
                   secret: {type: string}
                   host: {$ref: "#/components/schemas/Name"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/limits:
+    parameters: [{$ref: "#/components/parameters/Tenant"}]
+    patch:
+      operationId: setLimits
+      summary: Change a tenant's limits on requests, traffic and connections
+      description: A limit that is left out stays as it is, and one that is null is lifted.
+      x-role: provisioner
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: []
+              additionalProperties: false
+              properties:
+                requests_per_second: {$ref: "#/components/schemas/Limit"}
+                traffic_bytes_per_second: {$ref: "#/components/schemas/Limit"}
+                connections: {$ref: "#/components/schemas/Limit"}
+      responses:
+        "200":
+          description: All its limits, once the change is anchored
+          content: {application/json: {schema: {$ref: "#/components/schemas/Limits"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/tenants/{tenant}/quota:
     parameters: [{$ref: "#/components/parameters/Tenant"}]
@@ -410,7 +526,7 @@ components:
             properties:
               name: {$ref: "#/components/schemas/Name"}
               quota_bytes:
-                description: By default 16 GiB, or for a clone its source's
+                description: By default its source's, whose limits it also has
                 $ref: "#/components/schemas/Count"
               host:
                 description: By default a lightly loaded one
@@ -419,17 +535,7 @@ components:
     Done: {description: The change is anchored}
     Created:
       description: The tenant is served. A repeat gets this too
-      content:
-        application/json:
-          schema:
-            type: object
-            required: [name, secret, host]
-            properties:
-              name: {$ref: "#/components/schemas/Name"}
-              secret:
-                description: Null for a repeat, if the tenant is over 24 hours old or its secret has been rotated
-                type: [string, "null"]
-              host: {$ref: "#/components/schemas/Name"}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Created"}}}
     Admins:
       description: All the administrators
       content:
@@ -458,7 +564,7 @@ components:
                 properties:
                   code:
                     type: string
-                    enum: [usage, forbidden, no_such_tenant, no_such_host, no_such_credential, already_exists, refused, unavailable, damaged, failed]
+                    enum: [usage, forbidden, no_such_tenant, no_such_host, no_such_point, no_such_credential, already_exists, refused, unavailable, damaged, failed]
                   message: {type: string, description: For people. Its wording may change}
                   field:
                     description: The field, parameter or header that is at fault, or else `body`, `path` or `method`
@@ -470,6 +576,32 @@ components:
     CountIfKnown: {type: [integer, "null"], format: int64, minimum: 0}
     Id: {type: string, pattern: "^[0-9a-f]{32}$", description: A name that is used again gets another id}
     Objects: {type: array, items: {type: object}}
+    Limit: {type: [integer, "null"], format: int64, minimum: 1, description: Null is no limit}
+    Limits:
+      type: object
+      required: [requests_per_second, traffic_bytes_per_second, connections]
+      properties:
+        requests_per_second: {$ref: "#/components/schemas/Limit"}
+        traffic_bytes_per_second: {$ref: "#/components/schemas/Limit"}
+        connections: {$ref: "#/components/schemas/Limit"}
+    Created:
+      type: object
+      required: [name, secret, host]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        secret:
+          description: Null for a repeat, if the tenant is over 24 hours old or its secret has been rotated
+          type: [string, "null"]
+        host: {$ref: "#/components/schemas/Name"}
+    Point:
+      type: object
+      required: [time, until, id, version, bytes]
+      properties:
+        time: {type: string, format: date-time, description: It has every write that was acknowledged before this}
+        until: {type: string, format: date-time, description: It has none that was sent after this}
+        id: {$ref: "#/components/schemas/Id"}
+        version: {$ref: "#/components/schemas/Count"}
+        bytes: {$ref: "#/components/schemas/Count", description: What a recovery reads}
     Tenant:
       type: object
       required: [name, host, state, generation, anchor, copies, wanted_copies, reason]
@@ -481,7 +613,12 @@ components:
         anchor: {$ref: "#/components/schemas/Count", description: The chain's newest slot}
         copies: {$ref: "#/components/schemas/Count", description: Those that are whole and current}
         wanted_copies: {$ref: "#/components/schemas/Count"}
+        limits: {$ref: "#/components/schemas/Limits", description: Only if it has any}
         reason: {type: string, description: Empty when all is well}
+        readers:
+          description: The hosts whose bundles open its newest key. Null if any may, or the ledger has not said
+          type: [array, "null"]
+          items: {$ref: "#/components/schemas/Name"}
     TenantInDetail:
       allOf:
         - $ref: "#/components/schemas/Tenant"

@@ -25,9 +25,20 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [host-capacity](host-capacity.md) | Tenants' tasks are polled from the fair queue, and each tenant has one lock |
 | [disk-bytes](disk-bytes.md) | Where the disk's bytes go, and what makes a bulk load even |
 | [background-io](background-io.md) | Checkpoints, cleaning and removals work in small steps, so that syncs do not queue behind them |
-| [links-and-memory](links-and-memory.md) | No huge pages, and no paced congestion control between nodes |
+| [links-and-memory](links-and-memory.md) | No huge pages for the whole heap, and no paced congestion control between nodes |
 | [region-syncs](region-syncs.md) | A sync for each region, not `syncfs`. Replaced by the host's log |
 | [narrow-links](narrow-links.md) | Cargo has a budget from what each link delivers, and a full link carries only the newest anchors |
+| [ready-links](ready-links.md) | Jitter that passed for a queue, links that are ready before the first loss (a patch), and why the tick stays as it is |
+| [path-to-the-witnesses](path-to-the-witnesses.md) | Several TLS links to each replica and a repeat, so that a lost packet holds up nothing behind it |
+| [links-that-stayed-paced](links-that-stayed-paced.md) | Why spreading over several links cost a clean path 10 ms |
+| [quic-datagrams](quic-datagrams.md) | QUIC datagrams with parity hide random loss in the simulator, but lose on narrow paths. Built and not taken |
+| [one-pipeline](one-pipeline.md) | One machine and one ring for a tenant's commits, and why a tick does not share one signature |
+| [more-committers](more-committers.md) | Committers come and go with the load, and how a busy tenant moves between them |
+| [short-tick](short-tick.md) | A shorter tick for a light load |
+| [arrival-order](arrival-order.md) | A young backlog is served in order of arrival, with a credit for each tenant |
+| [trunk-frames](trunk-frames.md) | A trunk is one stream of frames, with no task for each tunnel |
+| [guided-builds-and-huge-pages](guided-builds-and-huge-pages.md) | What a guided build and a fixed run of huge pages each gain |
+| [joined-puts](joined-puts.md) | Where mirroring's time goes, and a joining of commits that gained nothing |
 
 ## The region
 
@@ -38,10 +49,15 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [region-churn](region-churn.md) | A brake on writers, and sweeps that take the runs along, keep a region near its fresh size |
 | [region-cold-reads](region-cold-reads.md) | The cache keeps a run's filters without their branches |
 | [scrub-share](scrub-share.md) | The scrub gets a tenth of the disk's time, and the oldest pass goes first |
+| [disk-budget](disk-budget.md) | Work at the disk is limited by depths that are cut when the log or a read is late |
 | [region-values](region-values.md) | Leaves hold short values, and point to the others |
 | [store-failures](store-failures.md) | What a failed sync, a damaged log and a full disk may cost |
 | [full-disk-invariant](full-disk-invariant.md) | A floor of free space is kept for deletes and their cleaning |
 | [real-filesystems](real-filesystems.md) | A quota that the free space does not show is learned from a failed write |
+| [restart-work](restart-work.md) | A restart reads the head's newest checkpoint in place of every file |
+| [fewer-writes](fewer-writes.md) | Folders are synced together and later, and chores wait longer on a crowded host |
+| [fewer-reads](fewer-reads.md) | Five cold reads in six are `GET`s'. Chores read in pieces, and a pipeline's keys side by side |
+| [reads-beside-the-trip](reads-beside-the-trip.md) | A full cell's slowest writes, traced. A cold value is read during the ledger's trip, and why `SET` is still not blind |
 
 ## Mirrors and failover
 
@@ -123,6 +139,16 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [forced-charges](forced-charges.md) | Which charges of memory are forced, and what bounds each |
 | [s3-calls-run-once](s3-calls-run-once.md) | Each S3 write stores its SDK's id, so that a repeat gets the first answer |
 | [keeping-pace-with-dead-data](keeping-pace-with-dead-data.md) | Bulk writers wait while the sweep of dead data is behind. Larger steps failed |
+| [sessions](sessions.md) | A relayed write runs once through a failover, by numbers that each commit records |
+| [reconnect-storm](reconnect-storm.md) | The turn of a client that has gone passes to the newest |
+| [connect](connect.md) | One trunk from the program to the owner, the order of writes across closes, and why the owner's certificate is pinned |
+| [previews](previews.md) | A read's reply goes ahead to its relay, so that a failover fails no read with a write behind it |
+| [counting-a-pause](counting-a-pause.md) | The round trips of a kill, a reload and a lost zone, and a fence that confirms the logins which waited for it |
+| [one-thread-for-a-busy-tenant](one-thread-for-a-busy-tenant.md) | Writes that read first run on one thread when they collide |
+| [overload](overload.md) | A flood's backlog is refused by age, and a bulk load's is not |
+| [overdue-turns](overdue-turns.md) | Answering in time whatever the share, and what refusing costs a flood |
+| [tenant-limits](tenant-limits.md) | Turns are booked at the owner, for every front end |
+| [what-clients-see](what-clients-see.md) | Who counts a request, how tenants are named in metrics, and `CLIENT LIST` |
 
 ## Programs
 
@@ -139,6 +165,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [early-answers](early-answers.md) | A tenant's programs share one gate. A position is only a generation, and a planned end leaves a mark |
 | [held-output](held-output.md) | Room for held output, stopping a stalled run, and deleting a large volume |
 | [sandbox](sandbox.md) | The machine is shown through overlays, so that its sockets and pipes lead nowhere |
+| [images](images.md) | Container images, Unix sockets, and a volume that must exist |
 | [home-and-scratch](home-and-scratch.md) | A program's home is a second root of its volume, and the machine's files are read-only, behind Landlock where it works |
 | [exec-restart-and-names](exec-restart-and-names.md) | Jobs are forked inside the sandbox, a restart waits at the gate, and each name has a loopback address |
 | [breaking-early-answers](breaking-early-answers.md) | What was tried against early answers, jobs, restarts and names, and what held |
@@ -153,11 +180,17 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 |---|---|
 | [operator-commands](operator-commands.md) | A command names the generation that it was asked against, so it is safe to repeat |
 | [api](api.md) | The API dials the nodes with its caller's own credential, and an idempotency key leaves a mark in the tenant's fences |
+| [keys-for-holders](keys-for-holders.md) | A key for each tenant that only its holders get, in boxes that its fences carry |
+| [known-fences](known-fences.md) | Boxes made a restart twice as slow, until a host was no longer sent the fences that it has |
+| [rekeying](rekeying.md) | A rekey changes the key for data and secrets, and the first key goes on signing |
+| [deploying](deploying.md) | Restores through the API, and the files to deploy |
 | [administrators](administrators.md) | A roster of signed decrees says who may administer, so issuing needs no offline key, and a revocation survives any rewind that one host notices |
 | [tenant-credentials](tenant-credentials.md) | Suspension and credentials are part of the fence, so the reply gate enforces them with no message or timer of their own |
 | [levels](levels.md) | Two releases share a fleet by one number that only the operator raises, and a test reads the source for changed shapes |
 | [tails-in-failures](tails-in-failures.md) | Which writes are slow in a roll, a failover and a first login, and why heads are read again in small pages |
 | [rolling-restarts](rolling-restarts.md) | What a roll costs clients, and why only a library that names itself is closed at once |
+| [reloads](reloads.md) | A successor takes the ports and the tenants, and the old process relays. Why SIGTERM still holds replies back |
+| [sick-hosts](sick-hosts.md) | A starved host is judged by a timer's lateness beside its cell's, and a relapse doubles its wait |
 | [archive](archive.md) | Segments are archived as they are, and a recovery seals each frame again under a new key |
 | [restore-and-backup](restore-and-backup.md) | A backup is the region's ciphertext, and a restore needs the tenant's consent and two copies |
 | [wrong-ports-and-old-bundles](wrong-ports-and-old-bundles.md) | What stops a host that swaps its ports, keeps an old bundle, or returns after it is revoked |
@@ -167,17 +200,20 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [late-orders](late-orders.md) | An order acts at most once, and never over a later one |
 | [archive-manifests](archive-manifests.md) | What a model of the archive's manifests showed |
 | [reserving-ids](reserving-ids.md) | A clone's id is reserved in the ledger before it writes a byte |
+| [small-enclave](small-enclave.md) | One keyring, a smaller program for hosts, and S3 without `s3s` |
 
 ## Checking
 
 | Page | Decision |
 |---|---|
 | [simulator](simulator.md) | The production code runs on one thread, with a seeded disk, network and clock |
+| [costs-and-idle-clocks](costs-and-idle-clocks.md) | A write's budgets had measured the simulator's idle clocks |
 | [ci-speed](ci-speed.md) | Which tests can share cores, and which cannot |
 | [history-checker](history-checker.md) | How a history of millions of operations is checked, when many have no known outcome |
 | [hostile-host](hostile-host.md) | Planted bugs on real processes show that the hostile host can fail |
 | [greedy-tenant](greedy-tenant.md) | Abuses are generated as data, and judged by a quiet neighbour |
 | [runs-of-the-checks](runs-of-the-checks.md) | The newest long run of each check, with its commit and result |
+| [weather-check](weather-check.md) | Recording clients on bad links and disks, through `connect`, reloads and rekeys |
 | [earlier-runs](earlier-runs.md) | The runs of the simulator, the hostile host, the models and the fuzzers that later changes outdated |
 | [independent-check](independent-check.md) | A second checker, written from the documents alone, and its runs |
 
@@ -195,6 +231,11 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [figures-0.3.0](figures-0.3.0.md), [figures-0.4.0](figures-0.4.0.md), [figures-0.6.0](figures-0.6.0.md), [figures-before-0.7.0](figures-before-0.7.0.md), [figures-0.7.0](figures-0.7.0.md) | Each release's runs on one machine, beside the release before |
 | [fleet-0.4.0](fleet-0.4.0.md) | Every run of 0.4.0 on a quarter of the fleet and on all of it, and where the wait goes |
 | [fleet-scale](fleet-scale.md) | The steps to 300 hosts, where the limit is packets |
+| [figures-0.9.0](figures-0.9.0.md) | Every run of the main job, upgrades, floods, a lost host and Valkey, with the aims that are met and missed |
+| [where-the-time-goes](where-the-time-goes.md) | The limit, the phases, the machines' shares and the tail on 300 hosts, and what stands in the way |
+| [the-fleet-on-0.9.0](the-fleet-on-0.9.0.md) | The same table on the final code, `connect` on a group, and what stands in the way now |
+| [small-writes-beside-0.8.0](small-writes-beside-0.8.0.md) | Every run of the new write path in turn with 0.8.0 |
+| [the-tail-at-15000](the-tail-at-15000.md) | Why the p99 grew with a run's length, where a host's time goes, and a refill's four failures |
 
 ## Bugs
 

@@ -55,6 +55,6 @@ A busy machine has no spare core to give it, so it is worth one run on a quiet o
 
 The two changes take a seventh to a third off the work under the lock. `ZADD` and `LPOP` need nearly twice their rates, so **they probably still miss the aim, and so does a sorted set of ten million.** None of these was built:
 
-- Have the thread that holds a tenant's lock run the transactions that wait for it. Nobody would spin or sleep, and the nodes would stay in one core's cache. The table of cores suggests up to 40% of `ZADD`'s processor time.
+- Have the thread that holds a tenant's lock run the transactions that wait for it. Nobody would spin or sleep, and the nodes would stay in one core's cache. The table of cores suggests up to 40% of `ZADD`'s processor time. [It has been built since](one-thread-for-a-busy-tenant.md).
 - Store a leaf's members as separate entries of the region, with only counts in the tree. A change would write no leaf, but a rank would need a scan, and a scan passes deletions. That is a new format.
 - A fold sorts keys by their first 15 bytes, and compares whole keys when those tie. Members' and nodes' keys begin with 9 bytes that they share, so they often do. That is 2 to 4% of a host's time under `ZADD`, outside the lock.

@@ -173,9 +173,9 @@ No run lost a write or refused a tenant. Four objections were raised, the first 
 The restored value had all 212 acknowledged writes, and then one that had timed out. That one was sent through a host that was cut off, which
 delivered it just after the restore. A time-out means that a write may take effect at any later time, so no promise was broken. Letting the
 checker skip such writes would also have excused a backup that held an unanchored one. So the recorder was made to give
-the tenant a new secret before the restore (`cd953b2`). A reviewer found that less strict too: it would hide a replayed or refused write that landed after a restore.
+the tenant a new secret before the restore (`cd953b2`). A review found that less strict too: it would hide a replayed or refused write that landed after a restore.
 The recorder now restores twice. The first value may end with timed-out writes that the log lacks, each once and in their pipeline's order, which
-a second reviewer found missing. The second value, under a new secret, may not.
+a second review found missing. The second value, under a new secret, may not.
 
 The same faults were then played again, with `cd953b2`'s recorder, and that run is the one in the evidence. The one before it had 1,072,126 operations of the hostile
 host and 216,198 requests, with 611,535 acknowledged writes and no other objection.
@@ -338,7 +338,7 @@ One full run with that rule lost no write, and caught all 57 lies. It still exit
 
 ## Administrators, the API, suspension and credentials, at `8a38a7ef`
 
-A model that wrote none of these listed their promises from the brief and the manual, and added `service.py`. It read the code only to explain what the check had found.
+A model that wrote none of these listed their promises from the manual and the project's goals, and added `service.py`. It read the code only to explain what the check had found.
 
 ### The method
 

@@ -42,3 +42,16 @@ its name and a test, and others pay in time.
 
 With clients that never pause and are not ioredis, a small fleet misses the p99, and a stop takes 15 s. The delayed share falls with the fleet's size, since one host parts at a time: 1.3% of nine hosts' writes were kept back for over 70 ms.
 With ioredis the whole roll of nine hosts took 10 s, so its two or three moves for each tenant are a large share of a short time. The next round trip to go would be the drain's, by fencing behind the old owner's last anchor.
+
+## In the simulator, towards 0.9.0
+
+These figures are from the simulator, with the ledger about 30 ms away: nine hosts with 20 tenants and 300 writes a second each, restarted back to back behind a balancer.
+Its coarse timers make an undisturbed write take 39 ms. `ROLL=9,20,300 cargo test -p keelbox-sim --test roll -- --nocapture` repeats them, and `scripts/bench roll roll-ioredis` times real processes.
+
+| Clients that never pause, and are | A host's stop | A write's p99 | The longest write | Cut off by a close |
+|---|---|---|---|---|
+| ioredis | 0.8 s | 53 ms | 140 ms | 0.003% |
+| Any other library | 15 s | 119 ms | 129 ms, or 1.1 s for a reply that a stopping host keeps back | 0.015% |
+
+Neither kind got an error, and no request that was cut off took effect.
+With three hosts (`ROLL=3,8,100`), the second kind has a p99 of 637 ms, and a longest write of 1.1 s. By [reload](reloads.md) those are 58 and 178 ms, and no connection is closed (`--test reloads`).

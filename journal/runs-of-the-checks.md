@@ -1,6 +1,57 @@
 # Runs of the checks
 
-These are the newest long runs of each check. [Evidence](../docs/internals/evidence.md) has the methods.
+These are the long runs of each check. [Evidence](../docs/internals/evidence.md) has the methods. The newest are [those of 0.9.0](#090), at the end.
+
+## Planted bugs
+
+The tests switch each of these on, and fail unless it is caught.
+
+| Bug | What the model reports |
+|---|---|
+| Acknowledging before publication | An acknowledged write is not in the head |
+| An anchor sent before its sync | The head's version is not synced |
+| A rider acknowledged before it is durable | A write that was shown is not durable |
+| A rider called "not applied" when its holders fail | A write called "not applied" appears |
+| A boot that skips the cargo, or asks the holders first | A tenant is refused |
+| A fence or a replica's start that drops cargo, or a commit that rides without its staged value | Nobody has the head's version |
+| A rider sent bare to the leader | A tenant is refused |
+| An anchor noted as seen from a head read | No disk has the newest seen head |
+| A reply released by the wrong anchor | An acknowledged write is not in the head |
+| A read that skips the fence | A stale read |
+| A fence that does not check the head | An acknowledged write is not in the head |
+| Deleting before publication | The head's version is not on disk |
+| Rolling an unanchored tail forward | A write called "not applied" appears |
+| A replica that trusts its disk | A leader lacks a committed entry |
+| A replica that takes all logs to be of one history | The committed log forks |
+| A replica that starts after one round with its peers | A leader lacks a committed entry |
+| A replica that starts though its peers name different starts | A leader lacks a committed entry |
+| An excuse by a bare majority, by a replica that is behind, without the others' logs or anchors, or while the member is still talked to | One more bad disk could lose an acknowledged write |
+| An excuse that is taken from a rival history, an excused member that counts as remembering a twin, or a `give-up` that counts as no lost disk | A working member has forgotten what it acknowledged |
+| A close that one witness answers | A fence passes an acknowledged anchor |
+| A fence that needs no close | A fence passes an acknowledged anchor |
+| A row that takes the anchor that came last | A fence passes an acknowledged anchor |
+| A collection that takes the highest slot, in whatever generation | A fence passes an acknowledged anchor |
+| A barred generation whose rows are still logged | A barred head moves |
+| An anchor that carries only its own commits' deadlines, or a restart that takes a declined anchor | A commit is published after its deadline |
+| A verdict by the head's slot alone | An anchor that a fence passed is called published |
+| A closed witness that vouches for a resend | A fence passes an acknowledged anchor |
+| Witnesses that do not name each other's starts | A fence passes an acknowledged anchor |
+| A start that forgets closes | A fenced generation is confirmed |
+| A start that takes over no anchors | A head read misses an acknowledged anchor |
+| A witness that answers before its sync | A head read misses an acknowledged anchor |
+| A head read that asks no witness | A head read misses an acknowledged anchor |
+| A volume's change applied twice after a failover | A change is applied out of turn |
+| A fetch answered by a stale owner | A fetch lacks the program's own write |
+| A program's output released before its anchor | A barrier passes before its writes are anchored |
+| A read-only answer that skips the confirmation | A barrier passes after a takeover |
+| A file of the host's log used again before the folders are synced | Not modelled |
+| A lifetime that starts at the time last heard | Not modelled |
+| A key found alive by the time last heard | Not modelled |
+| Witnesses whose answers bring no time | Not modelled |
+| One replica's time believed | A moment passes early |
+| A late anchor called final with no bar | A write with no effect is in the chain |
+
+## Up to 0.6.0
 
 Where a row names no commit, its run is of release 0.4.0 or earlier. Other tests break some of the promises that these runs kept: see
 [the known issues](../README.md#known-issues).
@@ -36,7 +87,7 @@ The planted bugs, the three greedy episodes and the model of mirrors last had th
 Before their fixes, the simulator's rarest bugs showed in one seed in 10,000 to 100,000, so rarer ones may remain. The journal has
 [each of those bugs](bugs-simulation.md), and [the runs on earlier code](earlier-runs.md).
 
-## The independent check
+### The independent check
 
 Apart from the two violations below, no run broke a promise in [the list](../docs/internals/evidence.md#what-it-checks). [Its own entry](independent-check.md) has the runs of `service.py`.
 
@@ -104,7 +155,7 @@ These ran with development builds, on a busy machine.
 | An independent recorder's four stories, at `b8d414f6` | No write was lost. The rough one found [B1515](bugs/B1515-an-interrupted-clones-files-outlast-deletion.md) |
 | `DISASTER_SEEDS=0..120`, before `20e727aa` | Seed 74 kept a write that had got `TRYAGAIN`, as in B864 |
 
-[Evidence](../docs/internals/evidence.md#current-results) has the last runs. Their fuzzers were built without link-time optimisation, since with it no target had linked after 14 minutes of processor time.
+[The next section](#080) has the last runs. Their fuzzers were built without link-time optimisation, since with it no target had linked after 14 minutes of processor time.
 `.ci/run` failed one test at `037538bd`, at a load of about 340: a script of `test_garbage_is_collected_by_its_bytes` got an error, whose text was not kept. It takes 0.3 s of its 1 s at a load of 100, so that limit is the likely cause.
 
 ## 0.8.0
@@ -140,3 +191,61 @@ The product's code is that of `ed891f6c`, and a row names any earlier commit tha
 | Open: the cause is not known | B501, B597, B662 and B1701 |
 
 [The changelog](../CHANGELOG.md) says what the fixes cost in speed, availability and formats. [The journal](cost-of-0.8.0.md) has every timed run beside 0.7.0.
+
+## 0.9.0
+
+The product's code is that of `dc78a0dd`, and a row names any earlier commit that it used. The checks ran side by side on 32 cores, at a load of 40 to 380, with development builds.
+
+| Check | Result |
+|---|---|
+| [The weather check](weather-check.md), for 600 s | No rule was broken in 187,498 requests, with 108,746 acknowledged writes. It noticed all 34 planted lies |
+| The same for 240 s, with the first recorder's stock clients beside it | No rule was broken in 91,592 requests, nor in that recorder's 187,003 |
+| The hostile host, 5 rounds of 3 minutes | No violation, and none of 2.27 million acknowledged writes was lost |
+| The simulator, 4,000 seeds. Half are plain, and the rest have rekeys, reloads, absent replicas or programs | No promise was broken. Six **failed** in the simulator itself, which killed a process of a host that it had destroyed. `9ffad8f2` mends that, and they now pass |
+| The simulator, 9,000 seeds from 7,000,000 at `b99d444c`, and 4,000 from 6,000,000 at `65e72a00` | None failed |
+| The models, at the tests' sizes | No counterexample. The larger searches were not run |
+| 18 fuzzers, for 2 minutes each | No failure |
+| `scripts/roll` from 0.8.0, without faults and with them | None of 237,505 and 210,105 answers was wrong. The longest outages were 1.0 and 2.5 s |
+| The ten scripts that showed 0.8.0's newest bugs, at `b99d444c` | None shows its bug |
+| The demo in a fresh clone, and an install from a git URL | Both work |
+| [300 hosts](the-fleet-on-0.9.0.md), with kills and clones, at `b99d444c` | None of 297 million answers was wrong |
+
+**The aim was 100,000 seeds on the last code.** A seed takes about 1.3 s of a core, so that needs this machine for over an hour.
+
+Building the fuzzers with the release profile's link-time optimisation had not ended after 25 minutes. With `CARGO_PROFILE_RELEASE_LTO=off` and an `opt-level` of 1 it took four.
+
+The client tests also ran twice under other work, to find those that fail by bad luck. Four of 2,200 failed at a load of up to 270, and 26 at up to 380. The four were time-outs of starved processes. The 26 were only skimmed. Most look the same, but in two RQ lost a job, and in one a write ran twice after its client had connected again. Those were not traced.
+`test_a_stranger_who_knows_a_name_cannot_hold_that_tenants_lock` failed twice at a load of over 100, when a write waited its 4 s. At a load of 80, its longest wait was under 1 s.
+
+### Earlier runs
+
+These are from before `65e72a00`.
+
+| Check | Result |
+|---|---|
+| `scripts/roll` from 0.8.0, without faults and with them | None of 234,703 and 201,277 answers was wrong |
+| The ten scripts that showed 0.8.0's newest bugs | None shows its bug |
+| A second recorder, with some of its loads: 420 s of kills, power cuts, partitions and bad disks, and 12 rewinds of the ledger | No violation, shortly before `e2d55f36` |
+| The simulator: 200 fresh seeds, and 30 each of rewinds and disasters | None failed, shortly before `e2d55f36` |
+| The simulator: 950 fresh seeds on lossy, narrow paths | None failed, shortly before `ff0ee549`. Their load seldom fills a link |
+| The models, at the tests' sizes | No counterexample |
+
+[What 0.9.0 gains and costs](cost-of-0.9.0.md) has the timed runs beside 0.8.0.
+
+### The weather check
+
+[This check](weather-check.md) ran with development builds, on a machine whose load was 80 to 300 for its 32 cores. Most runs had a chosen few of its faults, and it gained rules between them. None was of the release's last commit.
+
+| Build | Runs, and seconds of faults | Requests; acknowledged writes | Result |
+|---|---|---|---|
+| `65e72a00` | 10; 2,300 | 777,464; 466,070 | No write was lost, and no answer was wrong. Three runs first **failed** for [a null `readers` or an `EXECABORT`](weather-check.md#what-it-found), which the checker now allows |
+| The same, on nine hosts | 1 | | It **failed** as [B2700](bugs/B2700-an-old-landmark-refuses-tenants.md), and read nothing back |
+| The same, losing the ledger while two replicas were slow | 1 | | It **gave up** after two minutes in which `reinstate` failed, and read nothing back |
+| With rekeys, shortly before `5de71dfc` | 4; 1,120 | 326,836; 184,558 | No violation. One run played all 49 faults, and one took a tenant to its limit of 32 rekeys |
+| The same, with `--stock` | 1; 200 | 36,634; 20,500 | It **failed** for a mistake of its own, about a revoked `keelbox connect`. No other rule was broken |
+| Four branches, shortly before `e34d3fe7`, `25eb2266` and `8a7c220e` | 4; 1,100 | 361,718; 211,837 | No violation |
+| With rekeys, at about `73c3fe75` | 2; 490 | 172,159; 95,669 | No violation |
+
+Two of those runs had `record.py` beside them, whose checker found no violation in 281,646 further requests.
+
+A separate script rekeyed six tenants that had past holders, and killed every node straight after each rekey or one more write. It then emptied or rewound the whole ledger and one holder. After `reinstate`, all six had their data, and only their present holders as readers.

@@ -1,5 +1,7 @@
 # Relayed connections share a few links
 
+From level 9, [frames of our own](trunk-frames.md) have replaced HTTP/2.
+
 ## The problem
 
 Each relayed connection had a TCP and TLS connection of its own to the owner, and was charged 160 KiB for life. So 1,717 idle ones filled a

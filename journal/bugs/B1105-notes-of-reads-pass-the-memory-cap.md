@@ -18,7 +18,7 @@ The tenants share about a million notes equally. What one forgets counts as read
 
 ## Test
 
-`a_hosts_notes_are_bounded_however_many_tenants_come`. The tester's script takes a quarter of an hour, and was not run again.
+`a_hosts_notes_are_bounded_however_many_tenants_come`. The script that showed it takes a quarter of an hour, and was not run again.
 
 ## Cost
 

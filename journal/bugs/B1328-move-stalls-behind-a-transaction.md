@@ -19,7 +19,7 @@ It wakes the committer in a pause too.
 
 ## Test
 
-`the_last_transaction_before_a_drain_or_a_pause_wakes_the_committer` in `enclave/src/admission.rs`.
+`a_drain_misses_no_transaction_and_the_last_wakes_the_committer` and `the_last_transaction_before_a_pause_wakes_the_committer`, in `commit/src/shared/tests.rs`.
 
 ## Cost
 

@@ -26,6 +26,6 @@ A rotation that loses a race, or a reply, takes another fence. After a lost repl
 
 ## What failed
 
-The first verdict was "not a fault", since whoever may rotate may also read any secret. The tester refuted that: callers pass secrets on.
+The first verdict was "not a fault", since whoever may rotate may also read any secret. That was wrong: callers pass secrets on.
 
 The first fix also took a fence that named its administrator, if the reply was lost. With hosts killed and paused, some pair then shared a secret in 7 of 10 runs, of about 240 rotations each.

@@ -16,7 +16,7 @@ The first head that the host then saw replaced the file, so a passing error lost
 
 ## Fix
 
-Such a file is set aside as `heads.unread`, which each start tries again, and which goes once a fresh file has its heads. Until then the host says in its recollection that it may have seen more, gives no inventory, and counts as silent for `reinstate`.
+Such a file is set aside as `heads.unread`, which each start tries again, and which goes once a fresh file has its heads. Until then the host says in its recollection that it may have seen more, gives no inventory, and is waited for by `reinstate` ([B1962](B1962-a-host-with-unread-heads-withholds-the-rest.md)).
 Nothing else waits for it, so a bad block stops nobody unless the ledger has lost records too.
 
 ## Test

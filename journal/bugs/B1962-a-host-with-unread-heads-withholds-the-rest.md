@@ -17,10 +17,11 @@ It gave 3 with readable files, with one such host of three, and if `heads.unread
 
 ## Fix
 
-Open. The answer should bring those heads and say that there may be more, as a host's recollection does. `reinstate` and `status` should name the file.
+The answer brings those heads, and says that there may be more. `reinstate` weighs them, asks that host for its later commits too, and still waits for it unless it is named in `--without`.
+`reinstate` and `status` name the file.
 
-The write is not erased. Remove `heads.unread`, restart the host, and run `reinstate --keep`.
+Counting the host as silent while using its heads was the first idea. A silent host is not asked for its commits, so that would have given up writes which only commits show.
 
 ## Test
 
-None yet.
+`pytest tests/clients -k B1962`.

@@ -14,8 +14,8 @@ A fresh file of heads is always begun under that one name, and one that cannot b
 
 ## Fix
 
-Open.
+Such a file is removed before a fresh one is begun. A save ends only once its file has been renamed, so nothing that was confirmed rests on `heads.new`. Losing it is what a power cut does.
 
 ## Test
 
-None yet.
+`pytest tests/clients -k B1963`.

@@ -85,4 +85,4 @@ On a healthy fleet, a proxy held a `SET` of default redis-py. The client sent it
 
 One more way was considered, by reasoning alone: to date a request by TLS, with a request for new keys every second or two. An idle client reads nothing, so its next honest write comes under old keys too, exactly as a held one does. Closing every connection that is idle for 5 s would bound the delay, and break every pool.
 
-For S3 it is fixed by the SDK's call id (B1803). For Redis, [the guide](../../docs/tenants.md#do-not-let-a-write-apply-twice) states it, and its examples turn resending off. `test_a_write_that_is_held_back_lands_over_a_newer_one_unless_it_has_a_condition` asserts both the limit and its way out. The two tests above that were expected to fail now assert that the answer is true.
+For S3 it is fixed by the SDK's call id (B1803), and for a Redis client by [`keelbox connect`](../connect.md), with the tests in `tests/clients/test_connect_faults.py`. For one that dials a host itself, [the guide](../../docs/tenants.md#do-not-let-a-write-apply-twice) states it, and its examples turn resending off. `test_a_write_that_is_held_back_lands_over_a_newer_one_unless_it_has_a_condition` asserts both the limit and its way out. The two tests above that were expected to fail now assert that the answer is true.

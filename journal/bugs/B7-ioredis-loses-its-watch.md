@@ -2,7 +2,7 @@
 
 ## Found by
 
-The model that reviewed the last round's changes.
+The model that reviewed the recent changes.
 
 ## How it showed
 

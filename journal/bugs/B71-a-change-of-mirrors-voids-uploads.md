@@ -51,3 +51,31 @@ What is left is a limit, and will not be fixed: MinIO cuts a download at its sto
 
 A move still fails an upload with 503.
 `test_a_relayed_upload_outlasts_a_move_or_its_relays_pause` shows it, and is expected to fail.
+
+Short uploads meet it too, and so does a host's return, since its tenants are then handed back. These loads were half reads, on three hosts with the ledger 30 ms away. Each ran once:
+
+| Build | Event | With records only | With objects too |
+|---|---|---|---|
+| 0.8.0 | About 25 moves | No failure | 10 `FENCED`, beside 2,148 uploads that worked |
+| 0.8.0 | No move | Not run | No failure |
+| 0.8.0 | 30 tenants are handed back | No failure | 19 `FENCED`, 12 `TRYAGAIN` and 3 `UNKNOWN`, beside 7,263 |
+| 0.9.0, before its release | The same | No failure | 4 `FENCED`, beside 7,186 |
+
+In 20 moves of 0.8.0 under plain S3 clients, 3 of 545 `PUT`s of 1,000 bytes got `FENCED the tenant has left this host`, and none of 1,118 `GET`s and `DELETE`s failed.
+A host sends a request on to the new owner only if its body is empty or unread (`copy_if_empty`, in `crates/s3/src/http/mod.rs`). An upload's has by then gone into the old generation. Stock clients send it again, and the load generator does not.
+
+Keeping a copy of each short body until its answer would mend the common case. It is not built: the copy must be charged to the tenant's share, and a relay needs one too.
+
+## Short uploads, in 0.9.0
+
+A reload already gave a tenant's uploads a second to finish, while new ones waited with their bodies unread and then followed the tenant. That wait is now part of every release of a tenant, so a move,
+a drain and a hand-back have it too. A host that is stopping does not wait, since all its tenants share one deadline. So what stays open is an upload that needs over a second more, or whose owner stops.
+
+Six tenants were moved in turn for 37 s, under 300 writes a second of which half were objects, and as many reads. The two debug builds ran side by side on a busy machine, twice.
+
+| | Moves | Uploads that worked | `FENCED` |
+|---|---|---|---|
+| Before | 63, 45 | 6,039, 5,882 | 21, 27 |
+| After | 57, 42 | 6,067, 5,945 | 0, 0 |
+
+`a_move_waits_for_a_short_upload_and_not_for_a_long_one`, in `checks/sim/tests/trips.rs`, tests the wait.

@@ -45,3 +45,4 @@ A kill between a write and its sync is covered by [B810](B810-files-put-back-wer
 
 What a failed sync leaves is [stated in the runbook](../../docs/operators.md#the-scrub-is-behind). Giving the note a number that the ledger keeps would refute it, at the price of a ledger write for each note, to guard one copy against a host that may as well delete it.
 `a_copy_whose_sync_failed_in_healing_is_healed_once_that_shows` asserts that the copy is made whole after the power cut that shows the damage.
+It at first waited 10 s, which is before a mirror's scrub can begin. So it passed only on schedules that left nothing damaged, as 17 of 18 did. The one that did was healed after 12 s.

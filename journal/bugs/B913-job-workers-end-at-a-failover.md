@@ -14,19 +14,22 @@ They ride out only a broken connection. A relay keeps the connection open, and a
 
 ## Fix
 
-**The bug is open for a worker with default settings.** The guide gives each library a set-up with which it lives on, and the Django page uses RQ's.
+From level 9, [a relayed write runs once](../sessions.md) through a failover. So a killed or hung owner gives a worker at another host no error, and all four libraries live on with their defaults.
+
+**The bug is open for an outage of over four seconds,** such as the ledger's. For that, the guide gives each library a set-up with which it lives on, and the Django page uses RQ's.
 
 ## Test
 
-`pytest tests/clients -k B913` runs the set-ups. Celery with its defaults is expected to fail.
+`pytest tests/clients -k B913` kills and hangs owners under each library's defaults, and runs the set-ups in an outage of the ledger. Celery with its defaults is expected to fail in that.
+It runs six of the 16 pairings of library, fault and way. All 16 have passed, in one run each.
 
 ## Cost
 
-RQ can still lose the job that its worker had taken.
+In such an outage RQ can still lose the job that its worker had taken.
 
 ## What failed
 
-Nothing in the product was changed. Closing the connection, or saying `LOADING`, makes these clients send a write again that may have run. To learn a write's fate from the next owner, each commit would have to store its clients' request numbers. That would not be enough: the workers end on `TRYAGAIN` too, and a failover can outlast the 5 s after which clients send again.
+At first nothing in the product was changed. Closing the connection, or saying `LOADING`, makes these clients send a write again that may have run. To learn a write's fate from the next owner, each commit would have to store its clients' request numbers. That would not be enough: the workers end on `TRYAGAIN` too, and a failover can outlast the 5 s after which clients send again.
 
 ## More of the same kind
 

@@ -9,7 +9,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1](B1-move-closes-a-large-pipeline.md) | A move closed a relayed pipeline of large values | fixed |
 | [B2](B2-sigterm-closes-amid-a-pipeline.md) | SIGTERM closed in the middle of a pipeline | fixed in part; the rest is a limit |
 | [B3](B3-failover-closes-a-deep-pipeline.md) | A failover closed a deep pipeline | fixed |
-| [B4](B4-woken-host-runs-an-abandoned-write.md) | A host that woke ran a write that its client had given up | fixed in part; the rest is a limit |
+| [B4](B4-woken-host-runs-an-abandoned-write.md) | A host that woke ran a write that its client had given up | fixed through `keelbox connect`; the rest is a limit |
 | [B5](B5-reads-trail-a-write.md) | One stall made redis-py repeat a slow pipeline | fixed |
 | [B6](B6-writes-behind-a-first-tryagain.md) | Writes ran behind a first `TRYAGAIN` | fixed in part; the rest is a limit |
 | [B7](B7-ioredis-loses-its-watch.md) | A close let ioredis run a transaction without its `WATCH` | fixed in part; the rest is a limit |
@@ -698,8 +698,57 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1953](B1953-an-unheard-hosts-tenant-was-marked-deleted.md) | A tenant whose host was not heard was marked deleted | fixed |
 | [B1960](B1960-unread-heads-passed-for-none.md) | A host that could not read its heads passed for one that had seen nothing | fixed |
 | [B1961](B1961-a-loss-shown-without-a-landmark.md) | A host refused a tenant for a rewind, and the group was not forced | a limit |
-| [B1962](B1962-a-host-with-unread-heads-withholds-the-rest.md) | A host with an unread file withholds the heads that it does have | open |
-| [B1963](B1963-an-unreadable-fresh-file-stops-sign-ups.md) | An unreadable `heads.new` stops a host's sign-ups | open |
+| [B1962](B1962-a-host-with-unread-heads-withholds-the-rest.md) | A host with an unread file withholds the heads that it does have | fixed |
+| [B1963](B1963-an-unreadable-fresh-file-stops-sign-ups.md) | An unreadable `heads.new` stops a host's sign-ups | fixed |
 | [B1970](B1970-a-replacement-copies-one-part-at-a-time.md) | A replacement copies one part of a trail at a time | fixed |
 | [B1971](B1971-two-replacements-trust-each-others-trails.md) | Two replacements in a group of five take each other for a whole trail | fixed |
 | [B1980](B1980-a-host-that-missed-the-leader-was-handed-tenants.md) | A host that missed the leader was handed tenants | fixed |
+| [B2000](B2000-a-restarted-host-lost-its-tenants-before-its-mirrors-redialled.md) | A restarted host lost its tenants before its mirrors had dialled it again | fixed |
+| [B2001](B2001-a-repeat-that-was-due-at-once-spun.md) | A repeat that was due at once kept its committer spinning | fixed |
+| [B2002](B2002-a-waker-read-the-real-clock-in-the-simulator.md) | A waker read the real clock in the simulator | fixed |
+| [B2020](B2020-a-clean-path-passes-for-a-lossy-one.md) | A clean path passes for a lossy one, and writes wait longer | fixed |
+| [B2030](B2030-lanes-were-taken-in-turn.md) | A witness took its lanes in turn, and so wrote more | fixed |
+| [B2070](B2070-a-restart-read-the-whole-last-generation.md) | A restart read every commit of the last generation | fixed |
+| [B2080](B2080-an-enclave-could-be-dumped.md) | A crash could write an enclave's keys to its host's disk | fixed |
+| [B2090](B2090-a-pipelined-set-read-the-leaf-of-its-key.md) | A pipelined `SET` read the leaf of its key | fixed |
+| [B2100](B2100-a-chore-had-no-ballast-for-its-new-file.md) | At a btrfs quota, deletes waited for minutes beside a whole ballast | fixed |
+| [B2101](B2101-a-busy-tenants-read-held-up-the-hosts.md) | A busy tenant's waiting read held up every other tenant's | fixed |
+| [B2110](B2110-an-embedded-enclave-got-huge-pages-without-bound.md) | An embedded enclave was allowed huge pages without bound | fixed |
+| [B2120](B2120-a-crowd-that-hung-up-held-the-line-still.md) | A crowd that kept hanging up shut out a patient client at its address | fixed |
+| [B2130](B2130-the-simulator-timed-a-path-as-too-short.md) | The simulator timed a path as too short, so nothing rode | fixed |
+| [B2131](B2131-four-committers-had-more-links-than-a-witness-takes.md) | Four committers could have more links than a witness takes | fixed |
+| [B2140](B2140-read-behind-a-write-in-doubt-fails.md) | A read behind the last write of a pipeline failed at a failover | fixed |
+| [B2150](B2150-tenants-that-cleaned-at-once-passed-the-memory-cap.md) | Tenants that cleaned at once passed the memory cap | fixed |
+| [B2200](B2200-a-flooded-link-stayed-narrow.md) | Writes waited long after a narrow path had widened again | fixed |
+| [B2220](B2220-one-slow-replica-stops-riding.md) | One slow replica stops its whole group's riding | fixed |
+| [B2221](B2221-a-starting-host-is-taken-for-cut-off.md) | A starting host is taken for cut off from the ledger | fixed |
+| [B2222](B2222-a-restart-warns-of-lost-writes.md) | After a restart of everything, hosts warn of writes that the ledger may have lost | fixed |
+| [B2280](B2280-false-warnings-of-lost-writes.md) | A host that returned warned of lost writes | fixed |
+| [B2340](B2340-the-machine-above-the-root.md) | The machine's root lay above the sandbox's | fixed |
+| [B2360](B2360-deletes-wait-for-a-round-of-cleaning.md) | On a full disk, deletes wait for a whole round of cleaning | fixed |
+| [B2361](B2361-an-unheard-host-was-not-asked.md) | `archive run --once` did not ask a host that the ledger had yet to hear | fixed |
+| [B2400](B2400-a-trial-that-spoke.md) | The trial of a command spoke through a Unix socket | fixed |
+| [B2401](B2401-a-live-tenant-called-deleted.md) | A repeat was told that its live tenant had been deleted | fixed |
+| [B2420](B2420-unread-input-hides-a-close.md) | Through `keelbox connect`, a closed connection's write landed over a later one | fixed |
+| [B2421](B2421-write-leaves-without-an-envelope.md) | A write behind unread replies left without an envelope | fixed |
+| [B2440](B2440-parallel-bulk-loads-are-refused.md) | Parallel bulk loads on an idle host were refused as a flood | fixed |
+| [B2441](B2441-a-limit-stops-import-and-export.md) | `records import` and `export` never finished for a tenant with a limit on requests | fixed |
+| [B2442](B2442-a-failover-under-a-limit-gives-unknown.md) | A failover gives `UNKNOWN` to a relayed tenant that is over its limits | fixed |
+| [B2443](B2443-a-limit-on-traffic-outlasts-time-outs.md) | A limit on traffic can outlast the time-outs of an upload, and of a run's records | fixed |
+| [B2444](B2444-redis-py-resends-in-a-flood.md) | In a flood, redis-py can hear nothing for 5 s, and writes twice | fixed |
+| [B2460](B2460-a-probe-hid-a-backed-up-link.md) | A probe hid that a link was backed up | fixed |
+| [B2480](B2480-a-stop-rejected-the-requests-of-callers-who-pause.md) | A stop rejected the requests of callers who share a connection and pause | fixed |
+| [B2481](B2481-a-tenant-was-given-away-for-old-faults.md) | A tenant that came back to a host was given away for faults from before it left | fixed |
+| [B2500](B2500-a-flood-in-the-line-was-never-refused.md) | A flood of writes that read first was never refused | fixed |
+| [B2501](B2501-a-tenants-readers-starved-its-writes.md) | A tenant's busy readers starved its own writes | fixed |
+| [B2502](B2502-the-line-ran-writes-after-their-deadline.md) | A host that woke ran the writes in its line after their deadline | fixed |
+| [B2680](B2680-a-kept-write-was-called-void.md) | A write that a reinstatement had kept was told that it had no effect | fixed in part |
+| [B2700](B2700-an-old-landmark-refuses-tenants.md) | After two losses of the ledger, one rewound host has tenants refused | open |
+| [B2740](B2740-a-removal-overtakes-a-download.md) | A removal overtakes a download that outlasts its generation | fixed |
+| [B2760](B2760-a-short-list-gets-no-preview.md) | A reply of many short items gets no preview | fixed |
+| [B2780](B2780-a-rekey-hid-who-knew-a-secret.md) | After a rekey, a revocation did not list the tenants whose secrets the host knew | fixed |
+| [B2800](B2800-a-run-hid-refused-writes.md) | A run ended well although writes that it never heard of had been refused | fixed |
+| [B2801](B2801-nodes-fetch-fails-on-a-slowed-upload.md) | Node's `fetch` fails on a slowed upload that is stored | fixed |
+| [B2802](B2802-a-hung-fuse-disk-froze-its-host.md) | A hung FUSE disk froze its whole host | fixed |
+| [B2820](B2820-a-flooded-owner-drops-a-relayed-pipeline.md) | A flooded owner sends a relayed pipeline away, and its writes get `UNKNOWN` | open |
+| [B2821](B2821-a-very-narrow-path-gets-tenants-fenced.md) | A path that is too narrow for bare anchors can get tenants fenced | open |

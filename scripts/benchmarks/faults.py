@@ -31,6 +31,7 @@ FAULT_AFTER_SECONDS = 1
 CONNECTIONS_PER_GENERATOR, CONNECTING_SECONDS = 10_000, 12
 # A client on a machine that has hung leaves it only by its own time-out, which is then part of its outage.
 IMPATIENT = ("--timeout", "250ms")
+CONNECT = ("--connect", "--timeout", "5s")
 # Every tenant has a connection, and makes a write about every four seconds.
 LIGHT = ("--total-rate", "10000", "--tenant-skew", "0", "--burst", "1", "--timeout", "5s", "--read-back", "1")
 
@@ -113,6 +114,8 @@ CASES = {
     "leader-cut-from-hosts": Case(lambda fleet: fleet.cut([fleet.leader()], fleet.hosts), victims=0),
     "host-killed": Case(lambda fleet: fleet.stop("KILL", fleet.hosts[0])),
     "host-killed-relayed": Case(lambda fleet: fleet.stop("KILL", fleet.hosts[0]), flags=("--relay",)),
+    "host-killed-connect": Case(lambda fleet: fleet.stop("KILL", fleet.hosts[0]), flags=CONNECT),
+    "host-hung-connect": Case(lambda fleet: fleet.signal("STOP", fleet.hosts[0]), flags=CONNECT),
     "host-hung": Case(lambda fleet: fleet.signal("STOP", fleet.hosts[0]), flags=IMPATIENT),
     "host-loses-power": Case(lambda fleet: fleet.cut_power(fleet.hosts[0]), flags=IMPATIENT),
     "refill": Case(empty_the_disk, flags=("--preload", "1GB", "--read-back", "50"), seconds=6),

@@ -1,8 +1,9 @@
 """Measures a write's wait and a host's rate, with the ledger 30 ms away. Every answer is checked.
 
 Each line gives waits in ms, as p50/p99/p99.9. In brackets is what the load cost one host: the mean wait in
-each stage of a commit (queue+sync+publish), commits a second, busy cores, peak memory, the whole
-fleet's disk bytes written for each byte stored, and the time to boot after a kill at the end of the load.
+each stage of a commit (queue+sync+publish), commits a second, busy cores, committers, peak memory,
+the whole fleet's disk bytes written for each byte stored, and the time to boot after a kill at the end of
+the load.
 """
 
 import re
@@ -46,7 +47,8 @@ def measure(label: str, fleet: Fleet, seconds: int, *flags: str, one_host: bool 
     time.sleep(WARMUP_SECONDS)
     before = fleet.counters()
     time.sleep(seconds)
-    spent, report = since(before, fleet.counters()), load.report()
+    after = fleet.counters()
+    spent, report = since(before, after), load.report()
     bulk = report["bulk"]
 
     def mean(name: str) -> float:
@@ -68,6 +70,7 @@ def measure(label: str, fleet: Fleet, seconds: int, *flags: str, one_host: bool 
         "+".join(f"{mean(f'wait_{it}_seconds') * 1e3:.2f}" for it in ("queue", "sync", "publish")),
         f"{spent['commit_bytes_count'] / seconds:.0f} commits/s",
         f"{cores:.2f} cores",
+        f"{after.get('committers', 1):.0f} committers",
         f"{memory_mib} MiB",
         f"disk x{disk_factor:.1f}",
         f"boot {fleet.restart():.2f} s",
@@ -96,10 +99,14 @@ def many_hosts(options: Options) -> Figures:
         return measure("", fleet, options.seconds, "--rate", "1200", "--threads", "4", *RECORDS)
 
 
-def small_hosts(options: Options) -> Figures:
-    with fresh(options, [*shape(3, 3), "--threads", "4"]) as fleet:
-        fleet.confine_hosts(4)
-        return measure("", fleet, options.seconds, "--rate", "10000", "--threads", "4", *RECORDS)
+def small_hosts(options: Options, *flags: str) -> Figures:
+    figures: Figures = {}
+    for rate in options.rates or [10_000, 15_000]:
+        with fresh(options, [*shape(3, 3), "--threads", "4"]) as fleet:
+            fleet.confine_hosts(4)
+            load = ["--rate", str(rate), "--threads", str(max(4, rate // 2_500)), *RECORDS, *flags]
+            figures |= measure(f"{rate}: ", fleet, options.seconds, *load)
+    return figures
 
 
 def one_client(options: Options) -> Figures:
@@ -131,7 +138,7 @@ def on_eight_cores(options: Options, copies: int, rate: int) -> Figures:
 
 def rates(options: Options, copies: int) -> Figures:
     figures: Figures = {}
-    for rate in options.rates or [100_000 if copies == 1 else 50_000]:
+    for rate in options.rates or ([100_000] if copies == 1 else [50_000, 75_000]):
         figures |= on_eight_cores(options, copies, rate)
     return figures
 
@@ -172,7 +179,10 @@ def overload(options: Options) -> Figures:
 
 
 def flooded(options: Options) -> Figures:
-    """Three hosts share four cores, and each is offered far more than that can take."""
+    """Three hosts share four cores, and each is offered far more than that can take.
+
+    The backlog is the time from the flood's end until its last request has been answered.
+    """
     with fresh(options, shape(3, 3)) as fleet:
         shared, fleet.spare_cores = fleet.spare_cores[:4], fleet.spare_cores[4:]
         for node in [*fleet.hosts.values(), *fleet.cluster["ledger"]]:
@@ -181,7 +191,13 @@ def flooded(options: Options) -> Figures:
         load, began = fleet.start_load(*flood, "--duration", f"{options.seconds}s"), time.monotonic()
         report = load.report()
         seconds = time.monotonic() - began - report["read_back"]["seconds"]
-    return {"acknowledged/s": report["writes"]["count"] / seconds}
+    print(f"flooded: waits {waits(report['writes'])}, failures {report['failures']}", flush=True)
+    return {
+        "acknowledged/s": report["writes"]["count"] / seconds,
+        "backlog s": max(0, seconds - options.seconds),
+        "longest wait ms": report["writes"]["max_ms"],
+        "UNKNOWN": report["failures"].get("UNKNOWN", 0),
+    }
 
 
 def curve(options: Options) -> Figures:
@@ -260,8 +276,11 @@ CASES: dict[str, Case] = {
     "lifetimes": at_peak(*RECORDS),
     "stalling-disks": at_peak(*RECORDS, shim=("stalling_sync",)),
     "relayed": at_peak(*RECORDS, "--relay"),
+    "connect": at_peak(*RECORDS, "--connect"),
     "many-hosts": many_hosts,
     "small-hosts": small_hosts,
+    "small-hosts-relayed": lambda options: small_hosts(options, "--relay"),
+    "small-hosts-pooled": lambda options: small_hosts(options, "--relay", "--connections", "8"),
     "one-client": one_client,
     "hot": hot,
     "bulk": beside_bulk,

@@ -40,7 +40,12 @@ def waits(figures: Json) -> str:
 
 
 def proc_field(pid: int, file: str, name: str) -> int:
-    lines = Path(f"/proc/{pid}/{file}").read_text().splitlines()
+    try:
+        lines = Path(f"/proc/{pid}/{file}").read_text().splitlines()
+    except PermissionError:
+        raise SystemExit(
+            "This case looks inside an enclave. Run it as root, or under `unshare --map-root-user`."
+        ) from None
     return next(int(line.split()[1]) for line in lines if line.startswith(f"{name}:"))
 
 

@@ -56,7 +56,9 @@ def start(options: Options) -> None:
     for node in nodes_here(options):
         name = node["name"]
         unit = (options.fleet / "nodes" / name / f"keelbox-{name}.service").read_text()
-        command = unit.partition("ExecStart=")[2].splitlines()[0]
+        command = (
+            unit.partition("ExecStart=")[2].splitlines()[0].replace("keelbox-enclave", "keelbox enclave")
+        )
         command = command.replace("/etc/keelbox", str(options.fleet / "nodes"))
         _, role, *flags = shlex.split(command.replace("/var/lib/keelbox", str(options.data)))
         if role == "ledger" and not (options.data / name).exists():

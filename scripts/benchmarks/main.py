@@ -16,6 +16,7 @@ import absences
 import archiving
 import early
 import faults
+import floods
 import full_cell
 import large
 import ledger
@@ -34,6 +35,9 @@ import volumes
 from commands import bullmq, collection_sizes, command_rates, command_waits, commands_at_peak, script_rates
 from hand_overs import hand_overs
 from local_fleet import ROOT, Case, Figures, Options
+from phases import phases
+from relayed import relayed_transfers
+from training import training
 
 TOLERANCE = 0.05
 QUICK_CASES = ["peak", "mix", "rate", "hosts-steady", "overload", "set", "load"]
@@ -53,7 +57,10 @@ RECORD_CASES: dict[str, Case] = {
 }
 CASES: dict[str, Case] = {
     "roofline": roofline.roofline,
+    "phases": phases,
     **loads.CASES,
+    "relayed-transfers": relayed_transfers,
+    **floods.CASES,
     **network.CASES,
     **ledger.CASES,
     **large.CASES,
@@ -70,6 +77,7 @@ CASES: dict[str, Case] = {
     **archiving.CASES,
     **volumes.CASES,
     **early.CASES,
+    "training": training,
 }
 # The cases that each can run.
 PEERS = {
@@ -127,7 +135,11 @@ def parse_options() -> Options:
     add("--disks", type=lambda text: text.split(","), default=[], help=disks)
     rates = "writes a second a host, with commas, for the cases that vary it (default: by case)"
     add("--rates", type=lambda text: [int(rate) for rate in text.split(",")], help=rates)
-    add("--load", default="--reads 0.5", help="roofline's flags for keelbox bench (default: %(default)s)")
+    add(
+        "--load",
+        default="--reads 0.5",
+        help="flags for the load of roofline and phases (default: %(default)s)",
+    )
     add("--threads", type=int, help="of each enclave in roofline (default: as for keelbox dev)")
     add("--profile", metavar="FILE", help="where roofline leaves a host's profile, for perf report")
     add("--plot", default=ROOT / "target/latency.svg", help="where curve draws (default: %(default)s)")
@@ -135,7 +147,7 @@ def parse_options() -> Options:
         "--tenant-size", default="2GB", help="for load, overwrites, churn and cold-get (default: %(default)s)"
     )
     add("--host-size", default="40GB", help="for full-host, full-cell, scrub and boot (default: %(default)s)")
-    add("--cell-size", default="8GB", help="for host-disks (default: %(default)s)")
+    add("--cell-size", default="8GB", help="for host-disks and restarts (default: %(default)s)")
     add("--overwrite-seconds", type=int, default=600, help="(default: %(default)s)")
     add(
         "--refill-seconds",

@@ -41,6 +41,14 @@ POLL_SECONDS, PATIENCE_SECONDS = 0.2, 120
 STARVED_SHARE, STARVED_SECONDS = 0.25, 10
 
 
+def preload(fleet: Fleet) -> str:
+    """Gives each tenant a few records, and returns their size for --preloaded."""
+    size = str(TENANT_BYTES * len(fleet.tenants))
+    fleet.load(*CLIENTS, "--preload", size, "--duration", "1ms", "--warmup", "0s")
+    time.sleep(SETTLE_SECONDS)
+    return size
+
+
 class Cell:
     def __init__(self, fleet: Fleet, options: Options) -> None:
         self.fleet, self.tenants = fleet, options.tenants
@@ -50,9 +58,7 @@ class Cell:
         else:
             print("the hosts share their cores with the load, so the waits are too long", file=sys.stderr)
         self.cores = {name: os.sched_getaffinity(host["pid"]) for name, host in fleet.hosts.items()}
-        self.size = str(TENANT_BYTES * len(fleet.tenants))
-        fleet.load(*CLIENTS, "--preload", self.size, "--duration", "1ms", "--warmup", "0s")
-        time.sleep(SETTLE_SECONDS)
+        self.size = preload(fleet)
 
     def start_load(self, seconds: float, hosts: Iterable[str], through: Iterable[str] = ()) -> Load:
         """Loads the tenants of those hosts, and returns when the warm-up begins."""

@@ -21,6 +21,7 @@ from local_fleet import Figures
 MEMORY = "/dev/shm"
 SETTINGS = 4
 COUNTERS = ["reads", "read bytes", "writes", "written bytes", "flushes", "late ns"]
+MOUNTING = "noatime,noinit_itable"
 QUEUE = {"max_sectors_kb": "256", "read_ahead_kb": "128", "scheduler": "none", "rotational": "0"}
 
 
@@ -47,7 +48,16 @@ def command(*words: str | Path) -> str:
 @dataclass(frozen=True)
 class ModelledDisk:
     folder: Path
+    device: str
     control: memoryview
+
+    def make_cold(self) -> None:
+        """Leaves nothing of it in memory, not even its folders and inodes. No file of it may be open."""
+        command("umount", self.folder)
+        if Path("/proc/fs/ext4", Path(self.device).name).exists():
+            sys.exit("another mount namespace keeps the disk's cache, so run this under `unshare --mount`")
+        command("blockdev", "--flushbufs", self.device)
+        command("mount", "-o", MOUNTING, self.device, self.folder)
 
     def set_speed(self, speed: Speed) -> None:
         for place, value in enumerate(astuple(speed)):
@@ -82,10 +92,10 @@ def modelled_disk(program: Path, folder: Path, size_bytes: int) -> Iterator[Mode
             Path("/sys/block", Path(device).name, "queue", name).write_text(value)
         lazy = "nodiscard,lazy_itable_init=1,lazy_journal_init=1"
         command("mkfs.ext4", "-q", "-m", "0", "-T", "default", "-J", "size=128", "-E", lazy, device)
-        command("mount", "-o", "noatime,noinit_itable", device, mounted)
+        command("mount", "-o", MOUNTING, device, mounted)
         ending.callback(command, "umount", "--lazy", mounted)
         with control.open("r+b") as shared:
-            yield ModelledDisk(mounted, memoryview(mmap.mmap(shared.fileno(), 0)).cast("Q"))
+            yield ModelledDisk(mounted, device, memoryview(mmap.mmap(shared.fileno(), 0)).cast("Q"))
 
 
 @contextmanager

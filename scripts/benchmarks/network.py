@@ -40,6 +40,7 @@ TRIALS = {
     "loss-3": Trial(Conditions(loss=0.03)),
     "loss-bursts": Trial(Conditions(loss=0.01, burst_packets=10)),
     "loss-one-down": Trial(Conditions(loss=0.001), has_dead_replica=True),
+    "loss-0-busy": Trial(Conditions(), rate=10_000),
     "loss-busy": Trial(Conditions(loss=0.001), rate=10_000),
     "narrow": Trial(Conditions(mbit_per_s=5), most_seconds=5),
     "narrower": Trial(Conditions(mbit_per_s=1), most_seconds=10),

@@ -4,11 +4,11 @@ import os
 import socket
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
-from local_fleet import Fleet
+from local_fleet import Fleet, Json
 
 Process = subprocess.Popen[str]
 
@@ -77,17 +77,16 @@ class Gocryptfs(Disk):
 
 
 class Volume(Disk):
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, fleet: Fleet, hosts: Sequence[Json] = ()) -> None:
+        """It is reached through those hosts, or else through its owner first."""
         super().__init__(fleet.folder)
-        self.fleet = fleet
+        self.fleet, self.hosts = fleet, hosts or [fleet.host, *fleet.hosts.values()]
 
     @contextmanager
     def start(self, script: str, port: int = 0) -> Iterator[Process]:
         tenant = self.fleet.cluster["tenants"][0]
         argv = [str(self.fleet.program), "run", "--ca", self.fleet.cluster["ca"], "--tenant", tenant["name"]]
-        argv += [
-            f"--address={host['listen']['records']}" for host in [self.fleet.host, *self.fleet.hosts.values()]
-        ]
+        argv += [f"--address={host['listen']['records']}" for host in self.hosts]
         argv += [f"--publish=127.0.0.1:{port}={port}"] if port else []
         with stopped([*argv, "--", "sh", "-ec", script], KEELBOX_SECRET=tenant["secret"]) as process:
             yield process

@@ -1,6 +1,7 @@
 """Restarts a loaded fleet one node at a time, as the operator's guide says, and times what clients see."""
 
 import json
+import re
 import signal
 import subprocess
 import time
@@ -14,6 +15,8 @@ from local_fleet import WARMUP_SECONDS, Case, Figures, Fleet, Json, Load, Option
 from processes import Pid
 
 PATIENCE_SECONDS = 120
+# From one node's upgrade to the next one's.
+HOSTS_APART_SECONDS, REPLICAS_APART_SECONDS = 20, 5
 
 
 @dataclass(frozen=True)
@@ -31,17 +34,24 @@ def wait_until(holds: Callable[[], bool], what: str) -> None:
         time.sleep(0.05)
 
 
+def signal_if_running(process: Pid, how: signal.Signals) -> None:
+    with suppress(ProcessLookupError):
+        process.send_signal(how)
+
+
 class Roller:
     def __init__(self, fleet: Fleet) -> None:
         self.fleet = fleet
         self.nodes: list[Json] = [*fleet.cluster["ledger"], *fleet.cluster["hosts"]]
         self.stops: list[Stop] = []
+        # Each host's earlier processes, which may still be relaying.
+        self.retired: dict[str, list[Pid]] = {name: [] for name in fleet.hosts}
         self.stop_file = fleet.folder / "stop"
 
-    def start_load(self, *flags: str) -> Load:
-        """Every connection is relayed, which is the worst that a balancer does."""
+    def start_load(self, *flags: str, is_relayed: bool = True) -> Load:
+        """Relaying every connection is the worst that a balancer does."""
         load = self.fleet.start_load(
-            "--relay",
+            *(["--relay"] if is_relayed and "--connect" not in flags else []),
             "--reads=0.5",
             "--duration=24h",
             "--timeout=5s",
@@ -69,9 +79,27 @@ class Roller:
 
     def stop(self, node: Json, how: signal.Signals = signal.SIGTERM) -> None:
         began = time.time()
-        node["pid"].send_signal(how)
-        assert node["pid"].wait(PATIENCE_SECONDS), f"{node['name']} does not stop"
+        processes = [node["pid"], *self.retired.get(node["name"], [])]
+        for process in processes:
+            signal_if_running(process, how)
+        assert all(it.wait(PATIENCE_SECONDS) for it in processes), f"{node['name']} does not stop"
         self.stops.append(Stop(node["name"], began, time.time()))
+
+    def reload(self, host: Json) -> None:
+        """Returns once the successor has every tenant."""
+        logs = [Path(host["log"]), self.fleet.folder / f"{host['name']}.rolled.log"]
+
+        def successors() -> set[str]:
+            return {
+                it for log in logs if log.exists() for it in re.findall(r'"successor":(\d+)', log.read_text())
+            }
+
+        before = successors()
+        host["pid"].send_signal(signal.SIGUSR2)
+        wait_until(lambda: successors() != before, f"{host['name']} has a successor")
+        self.retired[host["name"]].append(host["pid"])
+        host["pid"] = Pid(int((successors() - before).pop()))
+        self.fleet.ending.callback(signal_if_running, host["pid"], signal.SIGKILL)
 
     def is_healthy(self, node: Json) -> bool:
         with suppress(OSError):
@@ -155,4 +183,48 @@ def roll(*flags: str) -> Case:
     return case
 
 
-CASES: dict[str, Case] = {"roll": roll(), "roll-ioredis": roll("--library=ioredis")}
+def kill_owner(*flags: str) -> Case:
+    """At the peak, one of three hosts is killed."""
+
+    def case(options: Options) -> Figures:
+        with fresh(options, shape(3, 3)) as fleet:
+            roller = Roller(fleet)
+            load = roller.start_load("--rate=1200", "--threads=2", *flags)
+            roller.stop(fleet.host, signal.SIGKILL)
+            time.sleep(3)
+            report = roller.end_load(load)
+            errors = {f"{word} errors": count for word, count in report["failures"].items()}
+            return {"longest write ms": report["writes"]["max_ms"], "errors": report["failed"], **errors}
+
+    return case
+
+
+def upgrade(*flags: str, by_reload: bool, is_relayed: bool = True) -> Case:
+    """Three hosts, and then the replicas, at an operator's pace."""
+
+    def case(options: Options) -> Figures:
+        with fresh(options, shape(3, 3)) as fleet:
+            roller, rates = Roller(fleet), [f"--rate={it}" for it in (options.rates or [])[:1]]
+            load = roller.start_load(*flags, *rates, is_relayed=is_relayed)
+            for node in [*fleet.hosts.values(), *fleet.cluster["ledger"]]:
+                is_host, began = node["name"] in fleet.hosts, time.monotonic()
+                if is_host and by_reload:
+                    roller.reload(node)
+                else:
+                    roller.swap(node, fleet.program)
+                apart = HOSTS_APART_SECONDS if is_host else REPLICAS_APART_SECONDS
+                time.sleep(max(0, began + apart - time.monotonic()))
+            return roller.figures(roller.end_load(load))
+
+    return case
+
+
+CASES: dict[str, Case] = {
+    "roll": roll(),
+    "roll-ioredis": roll("--library=ioredis"),
+    "roll-connect": upgrade("--connect", "--threads=2", by_reload=False),
+    "kill-connect": kill_owner("--connect"),
+    "upgrade-reload": upgrade(by_reload=True),
+    "upgrade-reload-direct": upgrade(by_reload=True, is_relayed=False),
+    "upgrade-restart": upgrade(by_reload=False),
+}

@@ -1,7 +1,8 @@
 """Upgrades a loaded fleet from an older commit one node at a time, goes back, upgrades again, and finishes.
 
-Every answer is checked, and every key is read back. Both releases' commands and `keelbox run` are used
-throughout, with the older archiver. The exit status is 1 if anything is wrong.
+Each upgraded host is reloaded too. Every answer is checked, and every key is read back.
+Both releases' commands and `keelbox run` are used throughout, with the older archiver.
+The exit status is 1 if anything is wrong.
 """
 
 import argparse
@@ -88,6 +89,9 @@ class Upgrade:
             is_killed = self.faults is not None and self.faults.random() < 0.3
             self.roller.swap(node, program, signal.SIGKILL if is_killed else signal.SIGTERM)
             self.installed[node["name"]] = program
+            # Among nodes of both releases. The older one may die of that signal.
+            if program == self.new and node["name"] in self.fleet.hosts:
+                self.roller.reload(node)
             if self.faults:
                 self.faults.choice([self.kill, self.clone])(self.faults)
             self.use_commands(self.old, self.new)

@@ -1,5 +1,6 @@
 // A wide-area path, for kernels that have no netem. It reads IPv4 packets from a TUN device, and writes them back later or
-// never. Each source and destination has a link of its own. Each line of standard input sets all the links:
+// never. Each source and destination has a link of its own, with a thread, since a write runs all of the receiver's TCP.
+// Each line of standard input sets all the links:
 //
 //   DELAY_MS JITTER_MS LOSS BURST_PACKETS MBIT_PER_S QUEUE_MS
 //
@@ -13,6 +14,8 @@
 #include <math.h>
 #include <netinet/ip.h>
 #include <poll.h>
+#include <pthread.h>
+#include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -23,7 +26,7 @@
 
 #define MAX_LINKS 1024
 #define MAX_PACKET_BYTES 1500
-// So that a flood cannot keep packets from leaving.
+// So that a flood cannot keep a setting from being read.
 #define READS_IN_A_TURN 64
 
 struct packet {
@@ -36,10 +39,12 @@ struct packet {
 // Its packets stay in order.
 struct link {
     in_addr_t from, to;
+    pthread_mutex_t lock;
+    pthread_cond_t has_packet;
     struct packet *oldest, *newest;
     double busy_until_ms;
     int left_to_lose;
-    unsigned long delivered_bytes;
+    atomic_ulong delivered_bytes;
 };
 
 static struct {
@@ -47,6 +52,7 @@ static struct {
     int burst_packets;
 } path = {.burst_packets = 1};
 static struct link links[MAX_LINKS], *links_end = links;
+static int tun;
 
 static double now_ms(void) {
     struct timespec now;
@@ -54,11 +60,29 @@ static double now_ms(void) {
     return now.tv_sec * 1e3 + now.tv_nsec / 1e6;
 }
 
+static void *deliver_packets(void *own) {
+    for (struct link *link = own;;) {
+        pthread_mutex_lock(&link->lock);
+        while (!link->oldest) pthread_cond_wait(&link->has_packet, &link->lock);
+        struct packet *packet = link->oldest;
+        link->oldest = packet->next;
+        pthread_mutex_unlock(&link->lock);
+        struct timespec due = {packet->due_ms / 1e3, fmod(packet->due_ms, 1e3) * 1e6};
+        while (now_ms() < packet->due_ms) clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &due, NULL);
+        if (write(tun, packet->bytes, packet->length) > 0) link->delivered_bytes += packet->length;
+        free(packet);
+    }
+    return NULL;
+}
+
 static struct link *link_of(const struct iphdr *header) {
     for (struct link *link = links; link < links_end; link++)
         if (link->from == header->saddr && link->to == header->daddr) return link;
     if (links_end == links + MAX_LINKS) errx(1, "over %d links", MAX_LINKS);
-    *links_end = (struct link){.from = header->saddr, .to = header->daddr};
+    *links_end = (struct link){
+        .from = header->saddr, .to = header->daddr, .lock = PTHREAD_MUTEX_INITIALIZER, .has_packet = PTHREAD_COND_INITIALIZER};
+    pthread_t thread;
+    if (pthread_create(&thread, NULL, deliver_packets, links_end)) errx(1, "no thread for a link");
     return links_end++;
 }
 
@@ -77,7 +101,7 @@ static double arrival_ms(struct link *link, size_t length) {
     return sent_ms + path.delay_ms - path.jitter_ms * log(1 - drand48());
 }
 
-static void take_packets(int tun) {
+static void take_packets(void) {
     union { struct iphdr header; char bytes[MAX_PACKET_BYTES]; } buffer;
     ssize_t length;
     for (int reads = 0; reads < READS_IN_A_TURN && (length = read(tun, &buffer, sizeof buffer)) > 0; reads++) {
@@ -89,24 +113,12 @@ static void take_packets(int tun) {
         if (!packet) err(1, "malloc");
         *packet = (struct packet){.due_ms = due_ms, .length = length};
         memcpy(packet->bytes, buffer.bytes, length);
+        pthread_mutex_lock(&link->lock);
         *(link->oldest ? &link->newest->next : &link->oldest) = packet;
         link->newest = packet;
+        pthread_mutex_unlock(&link->lock);
+        pthread_cond_signal(&link->has_packet);
     }
-}
-
-// Returns when the next is due, or a second from now.
-static double deliver_packets(int tun) {
-    double now = now_ms(), next_ms = now + 1e3;
-    for (struct link *link = links; link < links_end; link++) {
-        struct packet *packet;
-        while ((packet = link->oldest) && packet->due_ms <= now) {
-            if (write(tun, packet->bytes, packet->length) > 0) link->delivered_bytes += packet->length;
-            link->oldest = packet->next;
-            free(packet);
-        }
-        if (packet) next_ms = fmin(next_ms, packet->due_ms);
-    }
-    return next_ms;
 }
 
 static void take_setting(void) {
@@ -127,15 +139,14 @@ int main(int count, char **words) {
     if (count != 2) errx(2, "name a TUN device");
     struct ifreq device = {.ifr_flags = IFF_TUN | IFF_NO_PI};
     strncpy(device.ifr_name, words[1], IFNAMSIZ - 1);
-    int tun = open("/dev/net/tun", O_RDWR | O_NONBLOCK);
+    tun = open("/dev/net/tun", O_RDWR | O_NONBLOCK);
     if (tun < 0 || ioctl(tun, TUNSETIFF, &device)) err(1, "/dev/net/tun");
     prctl(PR_SET_TIMERSLACK, 1000);
     srand48(time(NULL));
     for (;;) {
-        double wait_ms = fmax(deliver_packets(tun) - now_ms(), 0);
         struct pollfd ready[] = {{tun, POLLIN, 0}, {STDIN_FILENO, POLLIN, 0}};
-        ppoll(ready, 2, &(struct timespec){wait_ms / 1e3, fmod(wait_ms, 1e3) * 1e6}, NULL);
-        if (ready[0].revents) take_packets(tun);
+        poll(ready, 2, -1);
+        if (ready[0].revents) take_packets();
         if (ready[1].revents) take_setting();
     }
 }

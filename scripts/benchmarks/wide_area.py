@@ -89,7 +89,8 @@ def wide_area(hosts: int, replicas: int, folder: Path) -> Iterator[WideArea]:
     near = [add_machine(f"h{it}", f"{HOSTS}.{it + 1}") for it in range(hosts)]
     far = [add_machine(f"r{it}", f"{REPLICAS}.{it + 1}") for it in range(replicas)]
     program = folder / "wide_area"
-    subprocess.run(["cc", "-O2", "-o", program, Path(__file__).with_suffix(".c"), "-lm"], check=True)
+    source = Path(__file__).with_suffix(".c")
+    subprocess.run(["cc", "-O2", "-pthread", "-o", program, source, "-lm"], check=True)
     with subprocess.Popen(
         [program, DEVICE], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
     ) as process:

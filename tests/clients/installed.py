@@ -27,8 +27,12 @@ def install(
     top: str = "",
     keys: Mapping[str, str] = {},
     disks: Mapping[str, Disk] = {},
+    programs: Path | None = None,
 ) -> Lab:
-    """`top` goes at the top of the fleet file, and `keys` into the named nodes' tables."""
+    """`top` goes at the top of the fleet file, and `keys` into the named nodes' tables.
+
+    Every node runs `KEELBOX`, unless `programs` is a folder with those that the units name.
+    """
     folder = labs.new_folder()
     kinds = {f"ledger-{n}": "replica" for n in range(replicas)} | {f"host-{n}": "host" for n in range(hosts)}
     ports = {
@@ -49,7 +53,7 @@ def install(
     def node(name: str) -> dict[str, object]:
         listen = {service: f"127.0.0.1:{port}" for service, port in ports[name].items()}
         files = {"disk": str(folder / name), "log": str(folder / f"{name}.log")}
-        return {"name": name, "pid": None, "listen": listen, "argv": argv_of(out, name), **files}
+        return {"name": name, "pid": None, "listen": listen, "argv": argv_of(out, name, programs), **files}
 
     nodes = {kind: [node(name) for name in kinds if kinds[name] == kind] for kind in PORTS}
     access = {"ca": str(out / "ca.pem"), "admin_config": str(out / "admin.toml"), "tenants": []}
@@ -72,7 +76,10 @@ def install(
     return lab
 
 
-def argv_of(out: Path, name: str) -> list[str]:
+def argv_of(out: Path, name: str, programs: Path | None = None) -> list[str]:
     unit = (out / "nodes" / name / f"keelbox-{name}.service").read_text()
     (line,) = re.findall("^ExecStart=(.*)", unit, re.MULTILINE)
-    return [str(KEELBOX), *shlex.split(line.replace("/etc/keelbox/", f"{out}/nodes/"))[1:]]
+    line = line.replace("/etc/keelbox/", f"{out}/nodes/")
+    if programs:
+        return shlex.split(line.replace("/usr/local/bin", str(programs)))
+    return [str(KEELBOX), *shlex.split(line.replace("keelbox-enclave", "keelbox enclave"))[1:]]

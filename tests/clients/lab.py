@@ -79,6 +79,18 @@ class Lab(Fleet):
         self.signal(signal.SIGTERM, *nodes)
         self.wait_for_end(*nodes)
 
+    def successors(self, host: str) -> list[int]:
+        """The processes that its reloads have named so far."""
+        return [int(it) for it in re.findall(r'"successor":(\d+)', self.log(host))]
+
+    def reload(self, host: str) -> Pid:
+        """Returns the old process, once the successor is the host's."""
+        old, before = self.nodes[host]["pid"], len(self.successors(host))
+        self.signal(signal.SIGUSR2, host)
+        named = eventually(f"{host} has a successor", lambda: self.successors(host)[before:])
+        self.nodes[host]["pid"] = Pid(named[0])
+        return Pid(old)
+
     def pause(self, *nodes: str) -> None:
         """On a busy machine, a process's other threads run on until one has been given the signal."""
         self.signal(signal.SIGSTOP, *nodes)

@@ -15,6 +15,7 @@ from typing import Any
 import openapi
 import pytest
 from api import Api, Reply, serving, token_of
+from archives import Archive, tenant_in
 from fleet import Tenant
 from lab import Lab, Labs
 from waiting import eventually
@@ -36,7 +37,8 @@ def checked(api: Api, method: str, path: str, body: object = None, headers: Mapp
 
 def test_every_operation_works_as_the_document_says(labs: Labs) -> None:
     lab = labs.start()
-    api, tried = serve(lab), set()
+    archive = Archive.beside(lab)
+    api, tried = serve(lab, f"--archive={archive.url}"), set()
 
     def do(method: str, path: str, body: object = None) -> Any:
         template = openapi.template_of(method, path)
@@ -54,8 +56,17 @@ def test_every_operation_works_as_the_document_says(labs: Labs) -> None:
     assert [it["name"] for it in do("GET", "/v1/tenants?host=host-1")] == ["acme"]
     assert do("GET", "/v1/status").keys() == lab.status().keys()
     assert do("GET", "/v1/usage")["tenants"][0]["requests"] > 0
+    assert [it["name"] for it in do("GET", "/v1/usage?tenant=t00000")["tenants"]] == ["t00000"]
+    assert checked(api, "GET", "/v1/usage?tenant=nobody").code == (404, "no_such_tenant")
+    assert [it["name"] for it in json.loads(lab.admin("usage", "acme", "--json"))["tenants"]] == ["acme"]
     receipt = lab.ask(acme, "KEELBOX.RECEIPT").decode()
     assert do("GET", f"/v1/tenants/acme/audit?receipt={receipt}")["receipt"] == {"verdict": "descends"}
+
+    do("POST", "/v1/tenants", {"name": "free", "requests_per_second": 10, "connections": 2})
+    limits = do("PATCH", "/v1/tenants/free/limits", {"traffic_bytes_per_second": 5000, "connections": None})
+    assert limits == {"requests_per_second": 10, "traffic_bytes_per_second": 5000, "connections": None}
+    assert do("GET", "/v1/tenants/free")["limits"] == limits
+    do("DELETE", "/v1/tenants/free", {})
 
     do("PUT", "/v1/tenants/acme/quota", {"quota_bytes": 1 << 20})
     copy = Tenant(**do("POST", "/v1/tenants/acme/clone", {"name": "copy"}))
@@ -94,6 +105,14 @@ def test_every_operation_works_as_the_document_says(labs: Labs) -> None:
     assert not any(it["draining"] for it in do("GET", "/v1/status")["hosts"])
     eventually("a replica can stop", lambda: do("GET", "/v1/nodes/ledger-1/can-stop")["can_stop"])
     assert do("POST", "/v1/upgrade/finish") == {"level": lab.status()["level"]}
+    archive.once()
+    for place in archive.url, archive.folder:
+        assert "tenant recover" in lab.operate("tenant", "restore", "acme", "--from", place).stderr
+    assert do("GET", "/v1/tenants/acme/points") == archive.listed("acme")
+    assert (
+        lab.insist(tenant_in(do("POST", "/v1/tenants/acme/recover", {"name": "old"})), "GET", "key")
+        == b"value"
+    )
 
     assert checked(api, "POST", "/v1/tenants", {"name": "acme"}).code == (409, "already_exists")
     assert checked(api, "GET", "/v1/tenants/copy").code == (404, "no_such_tenant")
@@ -143,7 +162,8 @@ def bad_requests() -> Iterator[tuple[str, tuple[str, str, object, dict[str, str]
             )
         for name, schema in openapi.body_schema(operation)["properties"].items():
             kinds: dict[str, Any] = {"string": NO_NAMES, "integer": NO_SIZES, "boolean": ["false", 0]}
-            for value in kinds[openapi.resolved(schema)["type"]]:
+            kind = openapi.resolved(schema)["type"]
+            for value in [0, *NO_SIZES] if kind == ["integer", "null"] else kinds[kind]:
                 yield name, (method, path, body | {name: value}, {})
 
 
@@ -190,7 +210,10 @@ def issue(api: Api, label: str, role: str) -> Api:
 def test_a_caller_has_its_own_role_and_name_until_it_is_revoked(labs: Labs) -> None:
     lab, roles = labs.start(hosts=1), ["viewer", "provisioner", "operator"]
     lab.admin("admin", "issue", "server", "--role=viewer", f"--out={lab.folder}/server.toml")
-    api = lab.ending.enter_context(serving(lab.program, lab.folder / "server.toml"))
+    (archive := Archive.beside(lab)).once()
+    api = lab.ending.enter_context(
+        serving(lab.program, lab.folder / "server.toml", f"--archive={archive.url}")
+    )
     api.token = token_of(lab.program, lab.folder / "admin.toml")
     guarded = [(*key, it) for key, it in openapi.OPERATIONS.items() if "security" not in it]
     requests = [(it["x-role"], method, *sound_request(path, it)) for method, path, it in guarded]

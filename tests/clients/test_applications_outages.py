@@ -63,9 +63,11 @@ queue.add("pay", {}).then(() => new PatientWorker("q", work, { connection }).on(
 """
 
 
-def start(lab: Lab, folder: Path, *command: str, relayed: bool = False) -> "subprocess.Popen[bytes]":
+def start(
+    lab: Lab, folder: Path, *command: str, relayed: bool = False, url: str = ""
+) -> "subprocess.Popen[bytes]":
     [tenant] = lab.tenants
-    url = f"rediss://{tenant.name}:{tenant.secret}@localhost:{lab.port(tenant, relayed=relayed)}/0"
+    url = url or f"rediss://{tenant.name}:{tenant.secret}@localhost:{lab.port(tenant, relayed=relayed)}/0"
     trust = dict.fromkeys(["SSL_CERT_FILE", "NODE_EXTRA_CA_CERTS"], lab.ca)
     env = {"REDIS_URL": url, "RQ_REDIS_URL": url, "NODE_PATH": str(ROOT / ".tools/node_modules"), **trust}
     return lab.spawn(

@@ -6,7 +6,7 @@ import time
 import pytest
 import redis
 from archives import Archive
-from lab import Labs
+from lab import Lab, Labs
 from test_archive import names, now
 from test_archive_drill import recover_all, successor
 from test_archive_recoveries import lose
@@ -56,9 +56,9 @@ def test_a_recovery_at_a_time_does_not_guess_who_had_a_name(labs: Labs) -> None:
     new.recover(name, name, "--at", point["time"], "--id", point["id"])
 
 
-def rewind_to_before_a_names_reuse(labs: Labs) -> tuple[Archive, str]:
+def rewind_to_before_a_names_reuse(labs: Labs, lab: Lab) -> tuple[Archive, str]:
     """It leaves the replicas stopped."""
-    archive = Archive.beside(lab := labs.start())
+    archive = Archive.beside(lab)
     lab.admin("tenant", "delete", name := lab.tenants[0].name, "--yes")
     lab.kill(*lab.replicas)
     for replica in lab.replicas:
@@ -75,7 +75,7 @@ def rewind_to_before_a_names_reuse(labs: Labs) -> tuple[Archive, str]:
 
 @pytest.mark.bug("B1953")
 def test_an_earlier_tenants_tombstone_does_not_mark_one_whose_host_is_unheard(labs: Labs) -> None:
-    archive, _ = rewind_to_before_a_names_reuse(labs)
+    archive, _ = rewind_to_before_a_names_reuse(labs, labs.start())
     (lab := archive.lab).kill(*lab.hosts)
     lab.start(*lab.replicas)
     archive.once()
@@ -85,11 +85,25 @@ def test_an_earlier_tenants_tombstone_does_not_mark_one_whose_host_is_unheard(la
 @pytest.mark.bug("B1063")
 @pytest.mark.bug("B1281")
 def test_an_earlier_tenants_tombstone_does_not_excuse_one_that_the_ledger_has_lost(labs: Labs) -> None:
-    archive, name = rewind_to_before_a_names_reuse(labs)
+    archive, name = rewind_to_before_a_names_reuse(labs, labs.start())
     (lab := archive.lab).start(*lab.replicas)
     assert f"{name} has no new point" in archive.failure("archive", "run", "--once", "--timeout=10s")
     assert [it["deleted"] for it in archive.listed()] == [None]
     assert within(30, lambda: [it["state"] for it in lab.status()["tenants"]] == ["refused"])
+
+
+@pytest.mark.bug("B2361")
+def test_a_host_that_the_ledger_has_not_heard_yet_is_asked_what_it_keeps(labs: Labs) -> None:
+    lab = labs.start()
+    ways = {replica: lab.proxy(lab.address(replica, "peers")) for replica in lab.replicas}
+    lab.stop(*lab.hosts)
+    lab.start(*lab.hosts, flags=[f"--via={to}=127.0.0.1:{way.address[1]}" for to, way in ways.items()])
+    lab.settle()
+    archive, name = rewind_to_before_a_names_reuse(labs, lab)
+    for way in ways.values():
+        way.flowing.clear()
+    lab.start(*lab.replicas)
+    assert f"{name} has no new point" in archive.failure("archive", "run", "--once", "--timeout=10s")
 
 
 @pytest.mark.bug("B1064")

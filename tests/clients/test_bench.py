@@ -94,3 +94,18 @@ def test_the_ledgers_own_case_runs_and_checks_its_heads(tmp_path: Path, case: st
         line.split(", ", 1)[1].split("  ") for line in said.splitlines() if line.startswith(f"{case}:")
     )
     assert 0 < float(figures["anchors/s"]) < 550
+
+
+def test_a_writes_phases_put_the_round_trip_at_the_ledger(tmp_path: Path) -> None:
+    command = [
+        str(ROOT / "scripts/bench"),
+        "phases",
+        "--seconds=1",
+        "--load=--rate=100 --timeout=60s",
+        f"--dir={tmp_path}",
+    ]
+    said = subprocess.check_output(command, env=os.environ | {"KEELBOX_BIN": str(KEELBOX)}, text=True)
+    traced, _, written, *_ = next(line for line in said.splitlines() if line.endswith("traced")).split()
+    assert int(traced) > 0.9 * int(written) > 100
+    typical = {line[:14].strip(): line[14:23] for line in said.splitlines()}
+    assert float(typical["ledger"]) >= 30

@@ -13,6 +13,7 @@ import pytest
 from fleet import KEELBOX, Tenant
 from lab import Lab, Labs, via
 from operating import create
+from programs import Runner, read_line, shell
 from s3 import Store
 from test_administrators import Administrator, first_of
 from test_health import cut, link_by_proxies
@@ -24,6 +25,15 @@ MIB = 1 << 20
 
 def billed(lab: Lab, *flags: str) -> Any:
     return json.loads(lab.operate("usage", "--json", *flags).stdout)["tenants"][0]
+
+
+def test_an_idle_run_is_billed_no_request(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    with Runner(lab, lab.tenants[0]).start(shell("echo >file; echo ready; exec sleep 600")) as run:
+        assert read_line(run.stdout) == "ready\n"
+        first = billed(lab)
+        eventually("it has sent more", lambda: billed(lab)["received_bytes"] > first["received_bytes"])
+        assert billed(lab)["requests"] == first["requests"] > 0
 
 
 @pytest.mark.bug("B892")

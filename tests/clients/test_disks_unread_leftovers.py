@@ -1,5 +1,7 @@
 """Copies that nobody needs, on a disk that cannot read them to their end."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from lab import Labs, via
 from operating import show
@@ -30,3 +32,21 @@ def test_a_replaced_mirrors_copy_goes(labs: Labs, has_a_bad_block: bool) -> None
     else:
         lab.start(mirror)
     assert within(30, lambda: not any(folder.glob("*.seg"))), "the copy stays"
+
+
+@pytest.mark.bug("B2280")
+def test_a_host_that_returns_to_many_leftovers_warns_of_no_lost_writes(labs: Labs) -> None:
+    # It examines eight folders at a time, and each takes trips to the ledger.
+    lab = labs.start("--copies=2", tenants=120, rtt="300ms")
+
+    def write_all(value: str) -> None:
+        with ThreadPoolExecutor(40) as threads:
+            assert set(threads.map(lambda it: lab.insist(it, "SET", "key", value), lab.tenants)) == {"OK"}
+
+    write_all("old")
+    lab.kill("host-0")
+    write_all("new")
+    lab.admin("--timeout=60s", "host", "drain", "host-0")
+    lab.start("host-0")
+    eventually("its copies go", lambda: not any(lab.held("host-0", tenant) for tenant in lab.tenants))
+    assert "that the ledger has lost" not in lab.log("host-0")

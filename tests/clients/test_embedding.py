@@ -47,3 +47,13 @@ def test_embedded_code_writes_what_clients_read_and_what_the_plain_enclave_serve
             assert embedded.wait() == 0
             patient = Retry(ConstantBackoff(0.1), 100, (redis.ConnectionError,))
             assert fleet.redis(tenant, relayed=True, retry=patient).get("rounds") == last[1].encode()
+
+
+@pytest.mark.bug("B2110")
+def test_an_enclave_with_an_allocator_of_its_own_has_no_huge_pages(tmp_path: Path) -> None:
+    with (
+        running(tmp_path, "--hosts=1", "--tenants=1") as fleet,
+        in_place_of(fleet, "host-0", "examples/embedded") as embedded,
+    ):
+        assert embedded.stdout and embedded.stdout.readline()
+        assert "THP_enabled:\t0\n" in Path(f"/proc/{embedded.pid}/status").read_text()

@@ -86,8 +86,7 @@ def test_a_relayed_client_rides_out_the_loss_of_the_owner(tmp_path: Path, fault:
         for client in clients:
             client.is_stopped = True
             client.join()
-            assert set(+client.outcomes) <= {"ok", "UNKNOWN"}, client.outcomes
-            assert client.outcomes["UNKNOWN"] <= (fault != signal.SIGTERM)
+            assert set(+client.outcomes) == {"ok"}, client.outcomes
             assert client.client.client_getname() in ("counting", b"counting")
 
 

@@ -24,5 +24,9 @@ def test_leaked_connections_leave_room_for_a_neighbour(labs: Labs) -> None:
             link = labs.enter_context(lab.tls.wrap_socket(plain, server_hostname="localhost"))
             link.sendall(f"AUTH {leaky.name} {leaky.secret}\r\n".encode())
             link.recv(1000)
-    eventually("descriptors are free", lambda: len(os.listdir(f"/proc/{pid}/fd")) < LIMIT - 32, 10)
+    # Only root may list an enclave's descriptors. Since Linux 6.2 the folder's size is their number.
+    folder = f"/proc/{pid}/fd"
+    eventually(
+        "descriptors are free", lambda: (os.stat(folder).st_size or len(os.listdir(folder))) < LIMIT - 32, 10
+    )
     assert lab.ask(neighbour, "SET", "key", "value") == "OK"

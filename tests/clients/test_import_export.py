@@ -115,6 +115,7 @@ def test_every_type_goes_in_and_comes_out_the_same(labs: Labs) -> None:
         fill(first.database(number), size)
     first.database(0).rpush("over a reply's limit", *[bytes(MIB)] * 66)
     assert "Copied 3542 keys in 3 databases" in copy(lab, "import", first.url)
+    assert "has no keys there" in copy(lab, "export", f"{second.url}/5", status=1)
     assert "in 1 databases" in copy(lab, "export", f"{second.url}/1")
     assert "add --replace" in copy(lab, "export", second.url, status=1)
     assert second.database(0).dbsize() == 0
@@ -389,3 +390,15 @@ def test_a_copy_passes_over_a_host_that_only_takes_connections(labs: Labs) -> No
     lab.move(lab.tenants[0], "host-1")
     cut(link_by_proxies(lab, *(("host-0", node) for node in lab.nodes if node != "host-0")))
     assert "Copied 1" in copy(lab, "import", valkey.url)
+
+
+@pytest.mark.bug("B2441")
+def test_an_import_keeps_to_a_limit_that_one_pipeline_is_past(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    source, tenant = Valkey(lab), lab.tenants[0]
+    for number in range(240):
+        source.database(0).rpush(f"list{number}", *range(number + 1))
+    lab.admin("tenant", "set-limits", tenant.name, "--requests=30")
+    copy(lab, "import", source.url)
+    lab.admin("tenant", "set-limits", tenant.name, "--requests=none")
+    assert contents(lab.redis(tenant)) == contents(source.database(0))

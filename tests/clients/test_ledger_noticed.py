@@ -4,7 +4,7 @@ import time
 from contextlib import closing
 
 import pytest
-from lab import Labs, via
+from lab import Lab, Labs, via
 from operating import await_refusal, create, ledger_going_back, save_ledger, strangers
 from test_ledger_edge_cases import lose_a_tenant_whose_keeper_is_down
 from test_ledger_power_cuts import reinstate, start_with_read_errors
@@ -113,6 +113,46 @@ def test_a_host_that_cannot_read_its_heads_is_not_taken_to_have_seen_nothing(lab
         create(lab, "next")
 
 
+def start_with_a_bad_block(lab: Lab, host: str, file: str) -> None:
+    (lab.folder / f"bad-block-{(lab.disk(host) / file).stat().st_ino}").touch()
+    start_with_read_errors(lab, host, "/no-such-file")
+
+
+@pytest.mark.bug("B1962")
+def test_a_host_with_an_unread_file_still_gives_the_heads_that_it_has(labs: Labs) -> None:
+    lab = labs.start("--copies=1", "--ledger-groups=1", hosts=2, tenants=0)
+    tenant = create(lab, "early", "--host", "host-1")
+    lab.insist(tenant, "SET", "n", "1")
+    lab.stop("host-1")
+    start_with_a_bad_block(lab, "host-1", "heads")
+    lab.insist(tenant, "SET", "n", "2")
+    eventually("status names the file", lambda: "heads.unread" in lab.operate("status").stdout)
+    save_ledger(lab)
+    # The owner hears how far the ledger has got.
+    time.sleep(3)
+    lab.insist(tenant, "SET", "n", "3")
+    with ledger_going_back(lab):
+        pass
+    await_refusal(lab, tenant)
+    refused = lab.operate("reinstate", "--yes")
+    assert refused.returncode != 0 and "heads.unread" in refused.stdout, refused.stdout
+    assert "does not answer" not in refused.stdout
+    reinstate(lab, "--without", "host-1")
+    assert lab.insist(tenant, "GET", "n") == b"3"
+
+
+@pytest.mark.bug("B1963")
+def test_a_fresh_file_of_heads_that_cannot_be_read_stops_no_sign_up(labs: Labs) -> None:
+    lab = labs.start("--copies=1", "--ledger-groups=1", hosts=1, tenants=1)
+    lab.stop("host-0")
+    fresh = lab.disk("host-0") / "heads.new"
+    fresh.unlink(missing_ok=True)
+    # It cannot be opened, even by root.
+    fresh.symlink_to(fresh.name)
+    lab.start("host-0")
+    assert lab.insist(create(lab, "next"), "DBSIZE") == 0
+
+
 @pytest.mark.bug("B1961")
 def test_a_loss_that_only_commits_show_stops_their_tenant_and_loses_nothing(labs: Labs) -> None:
     """A limit: the host's saved landmark is from before the copy, so the group is not forced."""
@@ -136,7 +176,10 @@ def test_a_loss_that_only_commits_show_stops_their_tenant_and_loses_nothing(labs
         pass
     lab.start("host-1")
     await_refusal(lab, early)
-    assert "WRONGPASS" in str(lab.ask(via(late, "host-1"), "GET", "k"))
+    # A host that has just started first waits for the others.
+    eventually(
+        "the lost tenant is denied", lambda: "WRONGPASS" in str(lab.ask(via(late, "host-1"), "GET", "k"))
+    )
     lab.start("host-0")
     await_refusal(lab, late)
     reinstate(lab)

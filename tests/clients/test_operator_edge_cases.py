@@ -2,6 +2,8 @@
 
 import hashlib
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from archives import Archive
@@ -10,6 +12,7 @@ from installed import install
 from lab import Labs
 from operating import back_up, consent, create, restore
 from test_administrators import first_of
+from test_api import serve
 
 
 @pytest.mark.bug("B1163")
@@ -20,6 +23,23 @@ def test_an_idempotency_key_outlasts_the_reuse_of_its_name(labs: Labs) -> None:
         lab.admin("tenant", "delete", "acme", "--yes")
     repeat = lab.operate("tenant", "create", "acme", "--idempotency-key=first")
     assert "has since been deleted" in repeat.stderr, "one key has made two tenants"
+
+
+@pytest.mark.bug("B2401")
+def test_repeats_that_overlap_all_find_their_tenant_under_a_used_name(labs: Labs) -> None:
+    api = serve(labs.start(hosts=1, tenants=0))
+
+    def sign_up(key: int, turn: int) -> str:
+        # Some begin just before the first has made the tenant.
+        time.sleep(turn * 0.003)
+        reply = api.call("POST", "/v1/tenants", {"name": "acme"}, {"Idempotency-Key": str(key)})
+        assert reply.status == 201, reply.body
+        return str(reply.body["secret"])
+
+    with ThreadPoolExecutor(8) as pool:
+        for key in range(20):
+            assert len(set(pool.map(sign_up, [key] * 8, range(8)))) == 1
+            assert api.call("DELETE", "/v1/tenants/acme").status == 200
 
 
 @pytest.mark.bug("B1165")

@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 from disks import Disk
 from lab import Lab, Labs, via
-from raw import Error, Resp, Word, encode
+from raw import Resp, Word, encode
 from redis_clients import count, counts_allowed, errors_in, node, proxy_between, stock
 from waiting import eventually
 
@@ -212,19 +212,18 @@ def test_a_long_transaction_follows_its_tenant_away_and_home(labs: Labs, is_rela
 
 
 @pytest.mark.bug("B11")
-def test_a_connection_that_got_unknown_can_go_back_to_that_owner(labs: Labs) -> None:
+def test_a_connection_that_has_given_an_owner_up_can_go_back_to_it(labs: Labs) -> None:
     lab = labs.start(rtt="30ms")
     [tenant] = lab.tenants
     client = lab.connect(via(tenant, lab.others(tenant)[0]))
     assert client("INCR", "n") == 1
     lab.settle()
     with lab.paused(tenant.host):
-        assert client("INCR", "n").startswith("UNKNOWN")
-        eventually("another host serves it", lambda: not isinstance(client("GET", "n"), Error))
+        assert client("INCR", "n") == 2
     lab.settle()
     replies: list[Any] = []
     amid_moves(lab, [tenant.host], lambda: replies.append(client("INCR", "n")))
-    assert replies == list(range(2, 2 + len(replies)))
+    assert replies == list(range(3, 3 + len(replies)))
 
 
 @pytest.mark.bug("B11")

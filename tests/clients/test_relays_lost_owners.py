@@ -32,7 +32,7 @@ def test_a_failover_answers_every_request_of_a_deep_pipeline(labs: Labs, depth: 
         time.sleep(0.3)
         lab.kill(tenant.host)
     replies = [client.value() for _ in range(depth)]
-    assert replies[0].startswith("UNKNOWN")
+    assert replies[:2000] == list(range(1, 2001))
     assert count(lab, relayed, "n") in counts_allowed(replies)
     assert eventually("the connection works", lambda: client("SET", "k", 1) == "OK")
 
@@ -60,7 +60,7 @@ def test_only_exec_says_that_a_transaction_is_in_doubt(labs: Labs) -> None:
     [tenant] = lab.tenants
     client = lab.connect(via(tenant, lab.others(tenant)[0]))
     lab.settle()
-    with lab.paused(tenant.host):
+    with lab.paused(tenant.host, *lab.replicas):
         *queued, verdict = client.many([("MULTI",), ("GET", "n"), ("INCR", "n"), ("EXEC",)])
         assert (queued, verdict.split()[0]) == (["OK", "QUEUED", "QUEUED"], "UNKNOWN")
         assert client("ECHO", "next") == b"next"

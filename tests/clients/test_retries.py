@@ -46,11 +46,16 @@ def test_a_paused_ledger_makes_no_write_apply_twice(tmp_path: Path) -> None:
             calls[f"py {name}"] = partial(by_redis_py, python, f"py {name}", is_pipelined)
             calls[f"go {name}"] = partial(by_go_rules, go, f"go {name}", is_pipelined)
 
+        def timed(call: Callable[[], str]) -> str:
+            began, word = time.monotonic(), call()
+            assert time.monotonic() - began < 5, "the client's time-out has passed, so it has sent it again"
+            return word
+
         # This write is the first to meet the pause in its tenant, so its anchor is sent.
         store = Store.with_bucket(fleet, fleet.tenants[1])
         store.s3.put_object(Bucket=BUCKET, Key="warm", Body=b"")
         with ThreadPoolExecutor(len(calls) + 1) as threads, paused(fleet.cluster["ledger"]):
-            told = {key: threads.submit(call) for key, call in calls.items()}
+            told = {key: threads.submit(timed, call) for key, call in calls.items()}
             put = threads.submit(store.s3.put_object, Bucket=BUCKET, Key="once", Body=b"x", IfNoneMatch="*")
             time.sleep(7)
 
@@ -60,7 +65,8 @@ def test_a_paused_ledger_makes_no_write_apply_twice(tmp_path: Path) -> None:
         outcomes = {key: (told[key].result(), reader.get(key)) for key in calls}
         allowed = {("OK", b"1"), ("UNKNOWN", b"1"), ("UNKNOWN", None), ("TRYAGAIN", None)}
         assert set(outcomes.values()) <= allowed, outcomes
-        assert ("UNKNOWN", b"1") in outcomes.values(), "no write was under way"
+        # It need not take effect, since a witness ignores what waits on a link that its host has closed.
+        assert any(word == "UNKNOWN" for word, _ in outcomes.values()), "no write was under way"
 
         # The S3 page's rule: an error that came after a retry proves nothing.
         if isinstance(error := put.exception(), ClientError):

@@ -540,3 +540,11 @@ def test_a_reader_of_a_named_pipe_shows_at_once_and_no_output_does(runner: Runne
             run.stdin.write(b"\n")
             assert is_overlaid(outside) or within(PATIENCE, has_reader)
             assert is_silent(run.stdout, 0.5)
+
+
+@pytest.mark.root
+@pytest.mark.bug("B2340")
+def test_nothing_lies_above_the_root_if_the_machines_was_mounted_over(runner: Runner, tmp_path: Path) -> None:
+    wrapper = ["unshare", "--mount", *shell('mount -t tmpfs none /; exec "$@"'), "sh"]
+    attempt = f"{ATTEMPT}attempt(lambda: os.mkdir('/..{tmp_path}/new'))"
+    assert runner.output(python(attempt), wrapper=wrapper) == "EROFS\n" and not os.listdir(tmp_path)

@@ -130,11 +130,12 @@ def test_a_busy_run_grows_no_more_patient_while_the_next_address_answers(labs: L
 
         wait_for_output()
         for turn in range(6):
-            silent, other = runner.proxies[turn % 2], runner.proxies[1 - turn % 2]
-            before = other.connections
+            silent = runner.proxies[turn % 2]
             silent.flowing.clear()
+            time.sleep(0.5)
+            before = len(lines)
             # Doubled twice, it would be 12 s.
-            assert within(9, lambda: other.connections > before), turn  # noqa: B023
+            assert within(8.5, lambda: len(lines) > before + 200), turn  # noqa: B023
             silent.flowing.set()
             time.sleep(0.5)
             wait_for_output()

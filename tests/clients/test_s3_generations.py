@@ -57,6 +57,7 @@ def test_a_download_outlasts_the_removal_of_its_files(labs: Labs) -> None:
 @pytest.mark.bug("B71")
 @pytest.mark.bug("B1303")
 @pytest.mark.parametrize("pause", [0, 1])
+@pytest.mark.root
 def test_an_object_that_a_new_generation_deletes_stays_only_until_its_download_ends(
     labs: Labs, pause: int
 ) -> None:
@@ -110,7 +111,7 @@ def test_a_download_that_outlasts_a_move_ends_with_its_secret(labs: Labs) -> Non
 
 
 def taken_bytes(lab: Lab, tenant: Tenant) -> int:
-    """The tenant's files on its first host, with those that are removed and still open."""
+    """The tenant's files on its first host, with those that are removed and still open. It needs root."""
     # In this order, so that a file which is removed meanwhile is not missed.
     named, removed = lab.held(tenant.host, tenant), {}
     for link in Path(f"/proc/{lab.nodes[tenant.host]['pid']}/fd").iterdir():
@@ -121,6 +122,7 @@ def taken_bytes(lab: Lab, tenant: Tenant) -> int:
 
 
 @pytest.mark.bug("B174")
+@pytest.mark.root
 def test_downloads_of_deleted_objects_keep_to_their_limit_across_fences(labs: Labs) -> None:
     lab = labs.start(hosts=1)
     tenant, body = lab.tenants[0], os.urandom(60 * MIB)
@@ -141,6 +143,7 @@ def test_downloads_of_deleted_objects_keep_to_their_limit_across_fences(labs: La
 
 @pytest.mark.bug("B174")
 @pytest.mark.parametrize("seed", range(2))
+@pytest.mark.root
 def test_downloads_keep_to_their_disk_through_random_boots_and_moves(labs: Labs, seed: int) -> None:
     lab, rng = labs.start(), random.Random(seed)
     tenant, live = lab.tenants[0], rng.randbytes(24 * MIB)

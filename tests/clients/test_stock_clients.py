@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 import redis
 from fleet import Fleet, Tenant
+from lab import Labs
 from raw import encode
 
 
@@ -98,3 +99,15 @@ def test_valkey_benchmark(fleet: Fleet, tenant: Tenant) -> None:
     flags = ["-n", "400", "-c", "10", "-P", "4", "-q", "-t", "ping,set,get,incr,mset"]
     assert tool("valkey-benchmark", fleet, tenant, *flags).count(b"requests per second") == 6
     assert fleet.redis(tenant).get("counter:__rand_int__") == b"400"
+
+
+@pytest.mark.bug("B2440")
+@pytest.mark.needs("valkey-cli")
+def test_bulk_loads_that_fill_a_host_are_only_slowed(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    load = b"".join(encode("SET", number, "v" * 50) for number in range(60_000))
+    with ThreadPoolExecutor(12) as pool:
+        loads = [
+            pool.submit(tool, "valkey-cli", lab, lab.tenants[0], "--pipe", stdin=load) for _ in range(12)
+        ]
+    assert all(b"errors: 0, replies: 60000" in it.result() for it in loads)

@@ -279,7 +279,12 @@ def lay_out(folder: Path) -> dict[str, Any]:
     succeeds(folder, "init", "fleet.toml", "--out", ".")
     for node in cluster["ledger"] + cluster["hosts"]:
         [unit] = (folder / "nodes" / node["name"]).glob("*.service")
-        line = unit.read_text().split("ExecStart=")[1].splitlines()[0]
+        line = (
+            unit.read_text()
+            .split("ExecStart=")[1]
+            .splitlines()[0]
+            .replace("keelbox-enclave", "keelbox enclave")
+        )
         arguments = line.replace("/etc/keelbox", "nodes").replace("/var/lib/keelbox", "disks").split()[1:]
         node["arguments"] = [*arguments, "--threads", "2"]
         if arguments[0] == "ledger":

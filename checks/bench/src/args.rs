@@ -132,6 +132,9 @@ pub struct Args {
     /// Connect through the host after the tenant's own, so that every request is relayed
     #[arg(long, help_heading = "Client")]
     pub relay: bool,
+    /// Start a `keelbox connect` for each tenant, and send its records' requests through that
+    #[arg(long, conflicts_with_all = ["relay", "balancer"], help_heading = "Client")]
+    pub connect: bool,
     /// Say in CLIENT SETINFO that the connections are this library's, such as ioredis
     #[arg(long, value_name = "NAME", help_heading = "Client")]
     pub library: Option<String>,
@@ -180,6 +183,9 @@ pub struct Args {
     /// Also save the raw histograms, for --merge
     #[arg(long, value_name = "FILE", help_heading = "Report")]
     pub save: Option<PathBuf>,
+    /// Also write a line for each acknowledged write: its tenant, and when it was due, sent and answered, in Unix µs
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["merge", "pieces", "stand_ins"], help_heading = "Report")]
+    pub trace: Option<PathBuf>,
     /// Run nothing: report the sum of these saved shards
     #[arg(long, value_name = "FILE", num_args = 1.., help_heading = "Report")]
     pub merge: Vec<PathBuf>,

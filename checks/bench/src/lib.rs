@@ -8,6 +8,7 @@
 
 mod args;
 mod arrivals;
+mod connects;
 mod link;
 mod measure;
 mod objects;
@@ -24,7 +25,9 @@ mod value;
 mod worker;
 
 use std::{
+    collections::BTreeMap,
     fmt::Display,
+    fs,
     io::Write,
     process::ExitCode,
     sync::{Arc, OnceLock, mpsc},
@@ -65,6 +68,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         args.merge.iter().try_fold(Measurements::default(), add)?
     };
     let saved = args.save.as_ref().map_or(Ok(()), |path| measurements.save(path));
+    if let Some(path) = &args.trace {
+        fs::write(path, &measurements.trace).with_context(|| format!("cannot write {}", path.display()))?;
+    }
     let report = Report::new(measurements, args.timeline);
     print(&report, args.json)?;
     saved.map(|()| if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -80,6 +86,8 @@ struct Run {
     args: Args,
     hosts: Vec<Host>,
     tls: TlsConnector,
+    /// The address of each tenant's `keelbox connect`, by its place in `cluster.json`.
+    connects: BTreeMap<usize, String>,
     key_prefix: String,
     /// The same for the paths of objects.
     path_prefix: String,
@@ -135,7 +143,11 @@ fn measure(args: &Args, cluster: &Cluster) -> Result<Measurements> {
     );
     let key_space = args.key_space.clone().unwrap_or_else(|| format!("{:08x}", rand::random::<u32>()));
     let key_prefix = format!("bench:{key_space}:");
+    let tenants = plans.iter().filter(|_| args.connect).flat_map(|plan| &plan.tenants);
+    let connects =
+        connects::Connects::start(cluster, tenants.flat_map(|it| [it].into_iter().chain(&it.followers)))?;
     let run = Arc::new(Run {
+        connects: connects.addresses.clone(),
         args: args.clone(),
         hosts: target::hosts(cluster)?,
         tls: target::tls(cluster)?,

@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use bytes::{Buf, BytesMut};
+use keelbox_machine::Stream;
 use rand::seq::IteratorRandom;
 use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -20,7 +21,6 @@ use tokio::{
     task::spawn_local,
     time::{sleep, timeout},
 };
-use tokio_rustls::client::TlsStream;
 
 use crate::{
     Run,
@@ -31,8 +31,6 @@ use crate::{
 
 const MAX_HANDSHAKES_PER_THREAD: usize = 128;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-
-type Stream = TlsStream<TcpStream>;
 
 /// What one thread's links know about the hosts, so that thousands of them do not all dial a dead one.
 ///
@@ -78,19 +76,26 @@ impl Dialler {
             Protocol::Objects => &self.run.hosts[host].files,
         };
         let handshake = async {
-            let socket = TcpStream::connect(address).await?;
-            socket.set_nodelay(true)?;
-            self.run.tls.connect(self.run.hosts[host].server_name.clone(), socket).await
+            self.run.tls.connect(self.run.hosts[host].server_name.clone(), dial(address).await?).await
         };
-        Ok(timeout(self.run.args.timeout, handshake).await??)
+        Ok(Box::new(timeout(self.run.args.timeout, handshake).await??))
     }
 
-    async fn log_in(self: &Rc<Self>, host: usize, protocol: Protocol, login: &[u8]) -> Result<Stream> {
-        let turn = self.handshakes.acquire().await;
-        ensure!(!self.is_down[host].get(), "it does not take connections");
-        let mut stream = self.connect(host, protocol).await.inspect_err(|_| self.mark_down(host))?;
-        drop(turn);
-
+    /// At the `host`, unless the tenant has a `local` port.
+    async fn log_in(
+        self: &Rc<Self>,
+        host: usize,
+        local: Option<&String>,
+        protocol: Protocol,
+        login: &[u8],
+    ) -> Result<Stream> {
+        let mut stream = if let Some(local) = local {
+            Box::new(dial(local).await?)
+        } else {
+            let _turn = self.handshakes.acquire().await;
+            ensure!(!self.is_down[host].get(), "it does not take connections");
+            self.connect(host, protocol).await.inspect_err(|_| self.mark_down(host))?
+        };
         self.insist(&mut stream, protocol, login).await?;
         if let (Some(library), Protocol::Records) = (&self.run.args.library, protocol) {
             let mut request = Vec::new();
@@ -119,6 +124,11 @@ impl Dialler {
     }
 }
 
+async fn dial(address: &str) -> std::io::Result<TcpStream> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true).map(|()| socket)
+}
+
 /// Serves the worker's link number `link` until the thread ends.
 pub async fn keep_connected(worker: Rc<RefCell<Worker>>, dialler: Rc<Dialler>, link: usize) {
     let run = &dialler.run;
@@ -138,7 +148,9 @@ pub async fn keep_connected(worker: Rc<RefCell<Worker>>, dialler: Rc<Dialler>, l
             continue;
         };
         let login = worker.borrow_mut().tenants[tenant].login();
-        match dialler.log_in(host, protocol, &login).await {
+        let index = worker.borrow().tenants[tenant].plan.index;
+        let local = run.connects.get(&index).filter(|_| protocol == Protocol::Records);
+        match dialler.log_in(host, local, protocol, &login).await {
             Ok(stream) => {
                 worker.borrow_mut().links[link].host = host;
                 let mut conversation = Conversation::new(stream, protocol, link, &mut worker.borrow_mut());

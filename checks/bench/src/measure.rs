@@ -126,6 +126,9 @@ pub struct Measurements {
     pub wrong: u64,
     /// The first few wrong answers.
     pub examples: Vec<String>,
+    /// The lines of `--trace`.
+    #[serde(skip)]
+    pub trace: String,
 }
 
 impl Measurements {
@@ -166,6 +169,7 @@ impl Measurements {
         self.read_back.add(other.read_back);
         self.checked += other.checked;
         self.wrong += other.wrong;
+        self.trace += &other.trace;
         self.examples.extend(other.examples);
         self.examples.truncate(MAX_EXAMPLES);
         self

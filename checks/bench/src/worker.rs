@@ -101,7 +101,7 @@ pub struct Link {
     /// When a connection for objects must next be used, to stay open.
     pub use_by: Option<Instant>,
     waiting: VecDeque<Request>,
-    under_way: VecDeque<(Request, Sent)>,
+    under_way: VecDeque<(Request, Sent, Instant)>,
     /// Names the open connection.
     pub connection: Option<Tick>,
     pub has_connected: bool,
@@ -301,8 +301,9 @@ impl Worker {
             } else {
                 encode_for_record(&self.run, request.kind, key, sent.tick, out);
             }
-            self.links[link].under_way.push_back((request, sent));
-            self.links[link].silent_since.get_or_insert_with(Instant::now);
+            let now = Instant::now();
+            self.links[link].under_way.push_back((request, sent, now));
+            self.links[link].silent_since.get_or_insert(now);
         }
     }
 
@@ -314,7 +315,7 @@ impl Worker {
     pub fn abandon_pass(&mut self) {
         self.to_repeat.clear();
         for link in &mut self.links {
-            let under_way = link.under_way.iter_mut().map(|(request, _)| request);
+            let under_way = link.under_way.iter_mut().map(|(request, ..)| request);
             under_way.for_each(|request| request.purpose = Purpose::Probe);
             self.unfinished -= link.waiting.drain(..).count();
         }

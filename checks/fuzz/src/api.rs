@@ -82,10 +82,13 @@ async fn check_request(input: &[u8]) -> bool {
     let role = |role: LesserRole| format!("{role:?}").to_lowercase();
     let new =
         |it: New| json!({"name": it.name, "quota_bytes": it.quota_bytes.map(|it| it.0), "host": it.host});
+    let filter = |it: Filter| json!({"host": it.host, "after": it.after, "limit": it.limit.map(|it| it.0.to_string())});
+    let recovery = |Recovery { name, quota_bytes, host, at, id }| json!({"name": name, "quota_bytes": quota_bytes.map(|it| it.0), "host": host, "at": at, "id": id});
     check_fields(it, |Nothing {}| json!({})).await
         | check_fields(it, new).await
         | check_fields(it, |Host { host }| json!({"host": host})).await
-        | check_fields(it, |Filter { host }| json!({"host": host})).await
+        | check_fields(it, filter).await
+        | check_fields(it, recovery).await
         | check_fields(it, |Quota { quota_bytes }| json!({"quota_bytes": quota_bytes.0})).await
         | check_fields(it, |Audit { receipt }| json!({"receipt": receipt})).await
         | check_fields(it, |it: NewCredential| json!({"label": it.label, "read_only": it.read_only})).await
@@ -123,12 +126,18 @@ async fn check_fields<F: Fields + Debug>(
     true
 }
 
-/// A null stands for a field that is left out, and a receipt has several spellings.
+/// A null stands for a field that is left out, and a receipt, an id and a limit have several spellings.
 fn meaning(mut fields: Map<String, Value>) -> Map<String, Value> {
     fields.retain(|_, value| !value.is_null());
     if let Some(Value::String(receipt)) = fields.get_mut("receipt") {
         *receipt =
             json!(serde_json::from_value::<keelbox_chain::Record>(json!(receipt)).unwrap()).to_string();
+    }
+    if let Some(Value::String(id)) = fields.get_mut("id") {
+        *id = serde_json::from_value::<keelbox_chain::TenantId>(json!(id)).unwrap().to_string();
+    }
+    if let Some(Value::String(limit)) = fields.get_mut("limit") {
+        *limit = limit.parse::<usize>().unwrap().to_string();
     }
     fields
 }

@@ -27,20 +27,21 @@ pub fn examples() -> Vec<Vec<u8>> {
     let (previous, links) = (Previous::new(&Version::EMPTY, id), vec![Link { number: 1, id, len: 9 }]);
     let segments = vec![Listed { link: links[0], live_bytes: 9, holds_nodes: true }];
     let mut header = Header { number: 1, segment: 1, previous, links, checkpoint: None };
-    let plain = Commit::encode(None, &header, &run);
+    let plain = Commit::encode(None, &header, &[], &run);
     header.checkpoint.insert(Checkpoint { segments, ..Checkpoint::default() }).tree.levels[1].root =
         Some(place);
     let ending = commit::encode_ending(&[place], &run);
     let stamp =
         keelbox_chain::Stamp { era: keelbox_chain::Era(0), published: 1, milestone: None, released: None };
-    vec![leaf, branch, run_leaf, run_branch, plain, Commit::encode(Some(stamp), &header, &run), ending]
+    vec![leaf, branch, run_leaf, run_branch, plain, Commit::encode(Some(stamp), &header, &[], &run), ending]
 }
 
 pub fn check(input: &[u8]) {
     let bytes = Bytes::copy_from_slice(input);
     assert!(frame::header(input).is_none_or(|(_, len)| len <= frame::MAX_FRAME_BYTES));
     assert!(commit::parse_ending(&bytes).is_none_or(|(_, last)| input.ends_with(&last)));
-    if let Some(Commit { run, .. }) = Commit::parse(bytes.clone()) {
+    if let Some(Commit { docket, run, .. }) = Commit::parse(bytes.clone()) {
+        keelbox_region::docket::Docket::default().replay(&docket);
         let mut again = Vec::new();
         entry::entries(&run).for_each(|(_, entry)| entry::push(&mut again, entry.key, entry.payload()));
         assert_eq!(again, run);

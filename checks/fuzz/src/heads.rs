@@ -8,7 +8,7 @@ use std::{
 use keelbox_chain::{Descriptor, FenceKind, Head, Lineage, Record, TenantId, Version};
 use keelbox_machine::{Disk, memory::MemoryDisk};
 use keelbox_mirror::HeadsFile;
-use keelbox_seal::{FleetKey, TenantKey};
+use keelbox_seal::{Keyring, TenantKey};
 
 use crate::{edits, log::store, records::descriptor};
 
@@ -16,7 +16,7 @@ const FILE: &str = "/disk/heads";
 
 struct Good {
     disk: MemoryDisk,
-    keys: FleetKey,
+    keys: Keyring,
     /// Each published head, and the file as it was once that had been saved.
     saved: Vec<(Head, Vec<u8>)>,
 }
@@ -25,7 +25,7 @@ struct Good {
 static GOOD: LazyLock<Good> = LazyLock::new(|| {
     let disk = MemoryDisk::new(0);
     disk.create_dir(Path::new("/disk/tenants")).expect("the disk works");
-    let keys = FleetKey::generate(&disk.machine());
+    let keys = Keyring::generate(&disk.machine());
     let (file, mut saved) = (load(&disk, &keys), Vec::new());
     for (id, name) in [(1, "alice"), (2, "bob"), (3, "alice")] {
         let (tenant, tenant_key) = (TenantId([id; 16]), TenantKey::from_bytes([id; 32]));
@@ -50,7 +50,7 @@ static GOOD: LazyLock<Good> = LazyLock::new(|| {
     Good { disk, keys, saved }
 });
 
-fn load(disk: &MemoryDisk, keys: &FleetKey) -> Arc<HeadsFile> {
+fn load(disk: &MemoryDisk, keys: &Keyring) -> Arc<HeadsFile> {
     let file = HeadsFile::new(store(disk), keys.clone());
     file.load().expect("damage is no error");
     file

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use keelbox_chain::{RunId, TenantId, TenantName, Version};
 use keelbox_machine::{Disk, memory::MemoryDisk};
 use keelbox_region::{Error, Space};
-use keelbox_seal::{FleetKey, TenantKey};
+use keelbox_seal::{Keyring, TenantKey};
 use keelbox_store::{Chunk, Config, Folder, Log, Persister, Store};
 
 use crate::{edits, segments::transact};
@@ -22,7 +22,7 @@ const RECORD_HEADER_BYTES: usize = 12;
 
 struct Good {
     disk: MemoryDisk,
-    keys: FleetKey,
+    keys: Keyring,
     file: PathBuf,
     /// Each tenant's only chunk, and where its record lies in the file.
     records: Vec<(Chunk, Range<usize>)>,
@@ -32,7 +32,7 @@ struct Good {
 static GOOD: LazyLock<Good> = LazyLock::new(|| {
     let disk = MemoryDisk::new(0);
     disk.create_dir(Path::new("/disk/tenants")).expect("the disk works");
-    let keys = FleetKey::generate(&disk.machine());
+    let keys = Keyring::generate(&disk.machine());
     let log = Log::new(store(&disk), keys.clone(), RunId([1; 16]));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime");
     let _entered = runtime.enter();

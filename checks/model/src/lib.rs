@@ -5,6 +5,7 @@
 
 pub mod builds;
 pub mod chain;
+pub mod copies;
 pub mod early;
 pub mod eras;
 pub mod excuses;
@@ -13,8 +14,10 @@ pub mod frames;
 pub mod manifests;
 pub mod mirrors;
 pub mod noticing;
+pub mod rekey;
 pub mod replicas;
 pub mod riding;
+pub mod sessions;
 pub mod starts;
 pub mod time;
 pub mod volumes;
@@ -118,6 +121,13 @@ where
     }
 }
 
+const HOST: &str = "h";
+
+/// The host that every fence names.
+fn owner() -> keelbox_ledger::Sender {
+    keelbox_ledger::Sender::of(HOST)
+}
+
 /// The head of a tenant that has just been created.
 fn new_chain(key: &SigningKey) -> Head {
     let descriptor = Descriptor {
@@ -127,7 +137,7 @@ fn new_chain(key: &SigningKey) -> Head {
         public_key: key.public_key(),
         quota_bytes: 0,
         owner: Owner {
-            host: "h".parse().expect("a valid name"),
+            host: HOST.parse().expect("a valid name"),
             address: String::new(),
             run: RunId::default(),
         },

@@ -6,6 +6,7 @@ use keelbox_model::{
     Search,
     builds::{self, Building},
     chain::{self, Chain},
+    copies::{self, Copies},
     early::Early,
     eras::{self, Eras},
     excuses::{self, Excuses, Found},
@@ -14,9 +15,11 @@ use keelbox_model::{
     manifests::{self, Manifests},
     mirrors::{self, Mirrors},
     noticing::{self, Noticing},
+    rekey::Rekeying,
     replicas::{self, Replicas},
     riding::{self, Riding, Setting},
     search,
+    sessions::{self, Sessions},
     starts::{Grain, Starts},
     time::{self, Clocks},
     volumes::{self, Volumes},
@@ -27,6 +30,7 @@ use keelbox_model::{
 const MODELS: &[&str] = &[
     "builds",
     "chain",
+    "copies",
     "early",
     "eras",
     "excuses",
@@ -35,8 +39,10 @@ const MODELS: &[&str] = &[
     "manifests",
     "mirrors",
     "noticing",
+    "rekey",
     "replicas",
     "riding",
+    "sessions",
     "starts",
     "time",
     "volumes",
@@ -106,6 +112,15 @@ fn main() -> ExitCode {
                     );
                 }
             }
+            "copies" => {
+                for (ticks, closes, lost_disks) in [(2, 0, 0), (0, 2, 0), (0, 1, 1)] {
+                    let (questions, repeats, answers, deliveries) = (2, 1, 4, 4);
+                    let budget =
+                        copies::Budget { questions, repeats, ticks, closes, lost_disks, answers, deliveries };
+                    let model = Copies { budget, has_wrong_clock: true, bug: None };
+                    report(format!("{model:?}"), search(model, threads));
+                }
+            }
             "frames" => {
                 for (lost_flushes, put_backs) in [(1, 0), (0, 1)] {
                     let budget = frames::Budget { lost_flushes, put_backs };
@@ -145,6 +160,10 @@ fn main() -> ExitCode {
                     report(format!("noticing {budget:?}"), search(Noticing { budget, flaw: None }, threads));
                 }
             }
+            "rekey" => {
+                let model = Rekeying { fences: 3, commits: 2, flaw: None };
+                report(format!("{model:?}"), search(model, threads));
+            }
             "replicas" => {
                 for (campaigns, entries, restarts, twins, late_probes, other_histories, wipes) in [
                     (2, 2, 2, 0, 0, 0, false),
@@ -170,6 +189,27 @@ fn main() -> ExitCode {
                     let model = Riding::new(setting, riding::Flaw::Flawless);
                     report(format!("riding {setting:?}"), search(model, threads));
                 }
+            }
+            "sessions" => {
+                let budget = sessions::Budget {
+                    losses: 2,
+                    fences: 2,
+                    rewinds: 1,
+                    forgettings: 1,
+                    refusals: 0,
+                    has_long_read: false,
+                    hosts: 3,
+                };
+                for budget in
+                    [budget, sessions::Budget { refusals: 1, has_long_read: true, hosts: 2, ..budget }]
+                {
+                    report(format!("sessions {budget:?}"), search(Sessions { budget, flaw: None }, threads));
+                }
+                let budget = sessions::spurs::Budget { spurs: 2, losses: 2, fences: 2, hosts: 2 };
+                report(
+                    format!("spurs {budget:?}"),
+                    search(sessions::spurs::Spurs { budget, flaw: None }, threads),
+                );
             }
             "starts" => {
                 let (begins_replaced, grain, bug) = (false, Grain::Probe, None);

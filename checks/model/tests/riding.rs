@@ -56,6 +56,7 @@ fn the_shortcuts_of_cargo_are_found() {
         (RiderSkipsCargo, TWO_RIDERS, VERSION),
         (BareDropsLaterCargo, LONE, VERSION),
         (CollectsNewestCargoOnly, TWO_RIDERS, VERSION),
+        (CollectsOneWitnessesCargo, LONE, VERSION),
         (StartDropsCargo, LONE, VERSION),
         (FenceDropsCargo, ONE_RIDER, VERSION),
     ]);

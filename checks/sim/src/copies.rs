@@ -10,6 +10,7 @@ use keelbox_machine::{
     memory::{Loss, MemoryDisk},
 };
 use keelbox_region::Store;
+use keelbox_seal::{Keyring, Recipient};
 use keelbox_store::Log;
 
 use crate::{
@@ -28,19 +29,28 @@ impl Fleet {
     /// Whether all that `head` needs would be on the disk at `site` after a power cut.
     pub fn check_copy(&self, site: Site, head: &Head) -> Result<(), keelbox_region::Error> {
         let (id, descriptor) = (head.tenant(), head.descriptor());
-        let key = self
-            .authority
-            .fleet_key()
-            .unseal_key(id, &descriptor.sealed_key)
-            .expect("it is this fleet's tenant");
-        let store = self.replayed(&self.world.disk(site).copy_after_power_cut(Loss::All));
+        let key = self.keyring_with(site, head).key_of(head).expect("it is this fleet's tenant");
+        let store = self.replayed(site, &self.world.disk(site).copy_after_power_cut(Loss::All));
         store.folder(&descriptor.name, id, &key).open(&head.version())?.verify_all()
     }
 
-    /// Puts what this fleet has logged on a disk into its folders.
-    pub(crate) fn replayed(&self, disk: &MemoryDisk) -> Store {
+    /// The keyring of the host at `site`, which the recovery key has lent this tenant's key.
+    pub(crate) fn keyring_with(&self, site: Site, head: &Head) -> Keyring {
+        let keys = self.authority.keyring(self.host_name(site).as_str());
+        if keys.key_of(head).is_err()
+            && let Ok(lent) =
+                self.authority.recovery_key().lend(&self.world.disk(site).machine(), head, Recipient::Fleet)
+        {
+            keys.borrow(head, &lent).expect("the box is sound");
+        }
+        keys
+    }
+
+    /// Puts what `host` has logged on a disk into its folders.
+    pub(crate) fn replayed(&self, host: Site, disk: &MemoryDisk) -> Store {
         let store = Store::new(disk.machine(), Path::new(DISK), self.shape.region.clone());
-        Log::new(store.files(), self.authority.fleet_key().clone(), RunId([0xff; 16])).replay_into_folders();
+        let keys = self.authority.keyring(self.host_name(host).as_str());
+        Log::new(store.files(), keys, RunId([0xff; 16])).replay_into_folders();
         store
     }
 

@@ -34,6 +34,9 @@ pub fn run_with_lost_ledger(seed: u64) -> Run {
     if rng.random() {
         shape.region = Default::default();
     }
+    if seed >= crate::FIRST_REKEY_SEED {
+        shape = shape.with_rekeys(seed);
+    }
     let mut fleet = Fleet::start(seed, shape);
     fleet.run_for(AGE);
     fleet.exposed.extend(fleet.names.clone());
@@ -67,7 +70,13 @@ impl Fleet {
         if rng.random_ratio(1, 3) {
             self.restart(hosts[0]);
         }
-        self.run_for(pick(rng, &[5, 300, 1500]));
+        let span = pick(rng, &[5, 300, 1500]);
+        // The last rekey may be anywhere between its fence and the holders' disks.
+        for tenant in 0..if self.shape.has_rekeys { self.names.len() } else { 0 } {
+            self.rekey(tenant);
+            self.run_for(rng.random_range(0..80));
+        }
+        self.run_for(span);
         let (dark, loss) =
             (pick(rng, &[0, 1, hosts.len(), hosts.len()]), pick(rng, &[Loss::All, Loss::Random]));
         replicas.iter().chain(&hosts[..dark]).for_each(|&site| self.world.cut_power(site, loss));
@@ -136,7 +145,7 @@ impl Fleet {
                         Err(Obstacle::Unheld) if may_choose => {
                             dispute.options().last().expect("there is an earlier version")
                         }
-                        Err(Obstacle::Silent(_) | Obstacle::Unread(_)) => continue,
+                        Err(Obstacle::Silent(_) | Obstacle::Unread(_) | Obstacle::Forgetful(_)) => continue,
                         Err(obstacle) => panic!("{}: {obstacle:?}", disputed.name),
                     };
                     let outcome = admin.reinstate(dispute, kept).await;
@@ -162,7 +171,10 @@ impl Fleet {
                         outcome.is_ok().into(),
                     );
                 }
-                rewind.names.is_empty() && rewind.unchecked.is_empty() && rewind.silent_hosts.is_empty()
+                rewind.names.is_empty()
+                    && rewind.unchecked.is_empty()
+                    && rewind.silent_hosts.is_empty()
+                    && rewind.forgetful_hosts.is_empty()
             });
             let is_done = fleet.wait(pass).expect("the administrator lives");
             fleet.run_for(if is_done { 0 } else { 200 });

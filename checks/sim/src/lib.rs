@@ -16,6 +16,7 @@ mod programs;
 mod queues;
 mod records;
 mod recovery;
+mod rekeys;
 pub mod roll;
 mod shape;
 mod slips;
@@ -34,6 +35,10 @@ pub use programs::{early, resend::run_with_resends};
 pub use shape::Shape;
 pub use slips::{SLIP_KINDS, run_with_slips};
 
+/// Seeds from this one until the next kind's change tenants' keys too, and so do those of [`run_with_lost_ledger`].
+pub const FIRST_REKEY_SEED: u64 = 700_000_000;
+/// Seeds from this one until the next kind's reload hosts too.
+pub const FIRST_RELOAD_SEED: u64 = 800_000_000;
 /// Seeds from this one until the next kind's have a ledger of three or five, whose replicas are excused and given up.
 pub const FIRST_ABSENCE_SEED: u64 = 900_000_000;
 /// Seeds from this one on also run programs on volumes.
@@ -56,6 +61,8 @@ pub struct Run {
 /// Plays one seed: load and faults, then repair, and then the checks. A panic anywhere is an `Err`.
 pub fn run(seed: u64) -> Result<Run, String> {
     match seed {
+        FIRST_REKEY_SEED..FIRST_RELOAD_SEED => play(seed, Shape::draw(seed).with_rekeys(seed)),
+        FIRST_RELOAD_SEED..FIRST_ABSENCE_SEED => play(seed, Shape { has_reloads: true, ..Shape::draw(seed) }),
         FIRST_ABSENCE_SEED..FIRST_PROGRAM_SEED => run_with_absences(seed - FIRST_ABSENCE_SEED),
         _ => play(seed, Shape::draw(seed)),
     }
@@ -74,6 +81,14 @@ pub fn run_with_queues(seed: u64) -> Result<Run, String> {
 /// The same with pops that wait.
 pub fn run_with_blocking_pops(seed: u64) -> Result<Run, String> {
     play(seed, Shape { has_queues: true, pops_block: true, ..Shape::draw(seed) })
+}
+
+/// [`run`] with hosts whose commits count as slow, so that committers are added and tenants go from one to another.
+pub fn run_with_committers(seed: u64) -> Result<Run, String> {
+    let mut shape = Shape::draw(seed);
+    (shape.tenants, shape.clients, shape.think) = (3 * shape.hosts, 1, shape.think / 2);
+    shape.limits.commit_time = Some(std::time::Duration::from_millis(70));
+    play(seed, shape)
 }
 
 fn run_with_absences(seed: u64) -> Result<Run, String> {

@@ -27,6 +27,8 @@ pub struct Entries {
     pub secrets: BTreeMap<TenantName, BTreeSet<String>>,
     /// Those that an acknowledged rotation or deletion has ended.
     pub retired: BTreeSet<String>,
+    /// The keys that an acknowledged rekey has ended.
+    pub old_keys: BTreeSet<(TenantId, Option<keelbox_chain::KeyId>)>,
     /// What went wrong besides what the history shows.
     pub violations: Vec<Violation>,
     pub receipts: Vec<Receipt>,

@@ -55,6 +55,7 @@ impl Fleet {
         let reads = (0..self.shape.records).map(Request::Get).chain(files);
         if is_back && self.serve_everyone(&reads.collect::<Vec<_>>()) {
             (0..self.names.len()).for_each(|tenant| self.log_chain(tenant));
+            self.check_rekeys();
             // A host looks for leftovers soon after it starts, and seldom after that.
             if blackout && self.exposed.is_empty() && self.world.rng.random_ratio(1, 3) {
                 self.await_tidying();

@@ -22,6 +22,7 @@ use crate::{
 const LEDGER_TRIP: Millis = 28;
 /// From a node's exit to its next start.
 const RESTART: Millis = 200;
+const RELOADS_APART: Millis = 5000;
 /// Time enough for a pace to settle, and for tenants to go home.
 const REST: Millis = 15_000;
 
@@ -33,6 +34,16 @@ pub struct Plan {
     pub writes: f64,
     /// What the clients say they are.
     pub library: Option<&'static str>,
+}
+
+impl Plan {
+    /// `ROLL=9,133,1200` sets the hosts, and each one's tenants and writes a second.
+    pub fn sized_by_variable(self) -> Self {
+        let Ok(size) = std::env::var("ROLL") else { return self };
+        let size =
+            Vec::from_iter(size.split(',').map(|it| it.parse::<usize>().expect("ROLL has three numbers")));
+        Self { hosts: size[0], tenants_per_host: size[1], writes: size[2] as f64, ..self }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +61,7 @@ pub struct Rolled {
     pub writes: Vec<Write>,
     /// Writes that were sent across a close.
     pub cut_off: u64,
+    pub closes: u64,
     /// Errors, and counts that are not the next.
     pub wrong: Vec<String>,
     /// By each host's number, when it was told to stop and when it had.
@@ -117,7 +129,8 @@ impl Client {
                 }
             };
             tokio::select! { biased; () = receive => {}, never = send => never }
-            self.rolled.lock().cut_off += unanswered.len() as u64;
+            let rolled = &mut *self.rolled.lock();
+            (rolled.cut_off, rolled.closes) = (rolled.cut_off + unanswered.len() as u64, rolled.closes + 1);
         }
     }
 }
@@ -141,6 +154,32 @@ pub fn run(seed: u64, plan: Plan) -> Rolled {
         fleet.run_for(REST);
     });
     Rolled { stops, ..rolled }
+}
+
+/// Reloads every host in turn, and ends before any old process closes the connections that it has left.
+pub fn reload(seed: u64, plan: Plan) -> Rolled {
+    under_load(seed, plan, |fleet, open_port| {
+        fleet.relay_for = Duration::from_secs(3600);
+        for host in fleet.hosts.clone() {
+            assert!(fleet.reload(host));
+            fleet.world.steady_disk(host);
+            open_port(fleet, host);
+            fleet.run_for(RELOADS_APART);
+            let name = fleet.host_name(host);
+            let own = fleet.in_enclave(host, async |it| (it.me().clone(), it.conditions()));
+            let (successor, conditions) = fleet.wait(own).flatten().expect("the successor runs");
+            let owners = Vec::from_iter(
+                (0..fleet.names.len())
+                    .map(|it| fleet.head(it).expect("it exists").descriptor().owner.clone()),
+            );
+            assert_eq!(
+                owners.iter().filter(|it| **it == successor).count(),
+                plan.tenants_per_host,
+                "on {name}"
+            );
+            assert_eq!(conditions, []);
+        }
+    })
 }
 
 /// The same load, for as long as `story` takes.

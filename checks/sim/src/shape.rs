@@ -39,6 +39,10 @@ pub struct Shape {
     pub pops_block: bool,
     /// Replicas stay away for long enough to be excused, or are given up.
     pub has_absences: bool,
+    pub has_reloads: bool,
+    pub has_rekeys: bool,
+    /// The tenants are made as by 0.8.0, with no boxes.
+    pub has_old_tenants: bool,
     /// Every host's disk is attacked, so tenants may be lost. They still must not be served stale.
     pub is_lawless: bool,
     pub quota_bytes: u64,
@@ -75,6 +79,9 @@ impl Default for Shape {
             has_queues: false,
             pops_block: false,
             has_absences: false,
+            has_reloads: false,
+            has_rekeys: false,
+            has_old_tenants: false,
             is_lawless: false,
             quota_bytes: 1 << 30,
             records: 24,
@@ -109,6 +116,11 @@ impl Shape {
         shape.limits.scrub_period = Duration::from_secs(pick(rng, &[3, 20]));
         shape.region.cache_bytes = pick(rng, &[2 << 10, 8 << 10, 1 << 20]);
         shape
+    }
+
+    /// A third of the seeds begin with tenants that have no boxes.
+    pub(crate) fn with_rekeys(self, seed: u64) -> Self {
+        Self { has_rekeys: true, has_old_tenants: seed.is_multiple_of(3), ..self }
     }
 }
 

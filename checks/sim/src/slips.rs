@@ -85,11 +85,16 @@ fn shape() -> Shape {
 impl Fleet {
     /// Those that are only in the host's log count too.
     fn segments(&self, snapshot: &Snapshot) -> BTreeSet<PathBuf> {
-        let disk = MemoryDisk::new(0);
-        disk.rewind(snapshot, Path::new("/"));
-        self.replayed(&disk);
-        disk.files(Path::new(DISK))
-            .into_iter()
+        // Only its writer opens a log, and any host may have written this one.
+        let files_for = |host: &Site| {
+            let disk = MemoryDisk::new(0);
+            disk.rewind(snapshot, Path::new("/"));
+            self.replayed(*host, &disk);
+            disk.files(Path::new(DISK))
+        };
+        self.hosts
+            .iter()
+            .flat_map(files_for)
             .filter(|path| path.extension().is_some_and(|it| it == "seg"))
             .collect()
     }

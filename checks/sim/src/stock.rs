@@ -4,11 +4,15 @@
 //! take five seconds, if its connection ends first, or if its first reply is `TRYAGAIN`. Each write adds one to a key of its
 //! own, so the keys say afterwards how often each took effect.
 
+mod connect;
+pub mod limits;
 pub mod messages;
+pub mod once;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use keelbox_machine::{Machine, Stream};
+use keelbox_resp::Doorway;
 use keelbox_seal::{Peer, Role, ServerCertificate, client_tls_config};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -18,6 +22,7 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 
+pub use self::connect::waits_in_an_outage;
 use crate::{Fleet, Shape, shape::pick, world::Site};
 
 const TIME_OUT: Duration = Duration::from_secs(5);
@@ -32,6 +37,8 @@ pub enum Weather {
     Stalls,
     /// Tenants are moved, and hosts are drained or asked to stop.
     Upkeep,
+    /// The tenant's limits come and go.
+    Limits,
 }
 
 /// What the clients' programs were told, and what went wrong.
@@ -251,35 +258,49 @@ async fn keep_streaming(dialler: Dialler, told: Arc<Mutex<Told>>, client: usize,
 
 /// A fleet with its ports open, the clients' machine, and a way to open a restarted host's port.
 fn stage(seed: u64) -> (Fleet, Site, Dialler, impl Fn(&mut Fleet, Site)) {
-    stage_fleet(Fleet::start(seed, Shape { hosts: 4, copies: 3, tenants: 1, ..Shape::default() }))
+    stage_fleet(four_hosts(seed))
+}
+
+fn four_hosts(seed: u64) -> Fleet {
+    Fleet::start(seed, Shape { hosts: 4, copies: 3, tenants: 1, ..Shape::default() })
 }
 
 pub(crate) fn login(fleet: &mut Fleet, tenant: usize) -> String {
     let head = fleet.head(tenant).expect("the tenant exists");
-    let secret = fleet.authority.fleet_key().unseal_secret(head.tenant(), &head.descriptor().sealed_secret);
+    let secret = fleet.authority.keyring(head.descriptor().owner.host.as_str()).secret_of(&head);
     format!("AUTH {} {}", fleet.names[tenant], secret.expect("the fleet has sealed it").as_str())
 }
 
-pub(crate) fn stage_fleet(mut fleet: Fleet) -> (Fleet, Site, Dialler, impl Fn(&mut Fleet, Site)) {
+pub(crate) fn stage_fleet(fleet: Fleet) -> (Fleet, Site, Dialler, impl Fn(&mut Fleet, Site)) {
+    stage_with(fleet, false)
+}
+
+/// With `doorways`, each host has a certificate of its own, and tells where it is.
+fn stage_with(mut fleet: Fleet, doorways: bool) -> (Fleet, Site, Dialler, impl Fn(&mut Fleet, Site)) {
     let site = fleet.world.add_site("customers", None);
     let machine = fleet.world.boot(site);
     // Unlike the certificate for stock clients, a node's has signatures of one length, so a seed replays.
     let identity = fleet.authority.identity(&machine, any_host());
-    let server = ServerCertificate { certificate: identity.certificate, key: identity.key };
-    let server = server.tls_config().expect("the identity is whole");
+    let identities = BTreeMap::from_iter(fleet.hosts.iter().map(|host| {
+        let own = doorways.then(|| fleet.authority.identity(&machine, any_host()));
+        let own = own.as_ref().unwrap_or(&identity);
+        (*host, ServerCertificate { certificate: own.certificate.clone(), key: own.key.clone() })
+    }));
     let port = |fleet: &Fleet, host: Site| format!("{}:2", fleet.world.name(host));
     let open_port = move |fleet: &mut Fleet, host: Site| {
-        let (address, tls) = (port(fleet, host), server.clone());
+        let (address, server) = (port(fleet, host), &identities[&host]);
+        let doorway = doorways.then(|| Doorway::new(address.clone(), &server.certificate));
+        let tls = server.tls_config().expect("the identity is whole");
         fleet.in_enclave(host, async move |enclave| {
             let listener = enclave.machine().net.listen(&address).await.expect("the port is free");
-            keelbox_resp::serve(enclave, listener, tls).await;
+            keelbox_resp::serve(enclave, listener, tls, doorway).await;
         });
     };
     let hosts = fleet.hosts.clone();
     hosts.iter().for_each(|host| open_port(&mut fleet, *host));
     let dialler = Dialler {
         machine,
-        tls: client_tls_config(identity.ca.into()).into(),
+        tls: client_tls_config(identity.ca.clone().into()).into(),
         ports: hosts.iter().map(|host| port(&fleet, *host)).collect(),
         login: login(&mut fleet, 0),
     };
@@ -392,6 +413,7 @@ pub fn run(seed: u64, weather: Weather) -> Told {
         let began = fleet.world.now();
         let what = match weather {
             Weather::Stalls => stall(&mut fleet),
+            Weather::Limits => limits::tighten(&mut fleet),
             Weather::Upkeep => keep_up(&mut fleet, &open_port),
         };
         told.lock().story.push(format!("{began} to {}: {what}", fleet.world.now()));
@@ -458,13 +480,17 @@ fn keep_up(fleet: &mut Fleet, open_port: impl Fn(&mut Fleet, Site)) -> String {
         });
         fleet.wait(ordered).expect("the administrator lives").expect("a healthy fleet obeys");
     }
-    // As the operator's guide says, the next host waits until no tenant is short of a copy.
+    await_copies(fleet);
+    what
+}
+
+/// As the operator's guide says, the next host waits until no tenant is short of a copy.
+fn await_copies(fleet: &mut Fleet) {
     let is_whole = |fleet: &mut Fleet| {
         let survey = fleet.administer(async |admin| admin.survey().await);
         fleet.wait(survey).is_some_and(|survey| survey.tenants.iter().all(|tenant| tenant.copies == 3))
     };
     assert!(fleet.run_until(is_whole), "the tenant never has three copies again");
-    what
 }
 
 fn judge(fleet: &mut Fleet, site: Site, dialler: Dialler, told: &mut Told) {

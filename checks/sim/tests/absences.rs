@@ -4,7 +4,7 @@ mod campaign;
 
 use std::ops::Range;
 
-use keelbox_sim::{FIRST_ABSENCE_SEED, run};
+use keelbox_sim::FIRST_ABSENCE_SEED;
 
 const SEEDS: Range<u64> = FIRST_ABSENCE_SEED..FIRST_ABSENCE_SEED + 32;
 
@@ -20,10 +20,5 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn replicas_are_really_excused_and_given_up() {
-    let mut wanted = vec!["done: Excuse", "done: GiveUp"];
-    assert!(SEEDS.into_iter().any(|seed| {
-        let counts = run(seed).unwrap().counts;
-        wanted.retain(|what| counts.get(*what).is_none_or(|&times| times == 0));
-        wanted.is_empty()
-    }));
+    campaign::assert_all_happen(SEEDS, &["done: Excuse", "done: GiveUp"]);
 }

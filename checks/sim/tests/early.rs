@@ -87,3 +87,11 @@ fn an_owner_that_takes_any_position_is_caught() {
 fn bytes_from_a_replaced_session_are_caught() {
     assert_caught(Bug::BytesSkipSessionCheck, "rests on");
 }
+
+/// B2443
+#[test]
+fn a_request_that_waits_behind_a_slowed_file_is_refused_and_never_runs() {
+    let replies = early::count_behind_a_slow_file();
+    let words = Vec::from_iter(replies.iter().flat_map(|reply| reply.split(' ').next()));
+    assert_eq!(words, [":1", "-TRYAGAIN", "-TRYAGAIN", ":2"]);
+}

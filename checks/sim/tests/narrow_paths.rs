@@ -1,9 +1,10 @@
 //! A host at its peak, whose path to the ledger loses packets or is narrow. That may cost waiting, and nothing else.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{fmt, iter, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use keelbox_enclave::{Enclave, Space::Records};
+use keelbox_enclave::{Enclave, Limits, Space::Records};
+use keelbox_machine::planted;
 use keelbox_sim::{
     Fleet, Shape,
     world::{Conditions, Millis, Site},
@@ -70,11 +71,14 @@ struct Stage {
 
 impl Stage {
     fn set(seed: u64) -> Self {
-        let (region, limits) = Default::default();
+        Self::set_with(seed, Limits::default())
+    }
+
+    fn set_with(seed: u64, limits: Limits) -> Self {
         let shape = Shape {
             copies: 3,
             tenants: 3 * TENANTS,
-            region,
+            region: Default::default(),
             limits,
             volume_bytes: 4 << 20,
             ..Shape::default()
@@ -102,6 +106,19 @@ impl Stage {
 
     fn generations(&mut self) -> Vec<u64> {
         (0..TENANTS).map(|it| self.fleet.head(3 * it).unwrap().generation().number).collect()
+    }
+
+    fn dials(&self) -> usize {
+        self.fleet.replicas.iter().map(|&replica| self.fleet.world.net.dials(self.host, replica)).sum()
+    }
+
+    fn pause_in_turn(&mut self, sites: &[Site]) {
+        for (&site, millis) in [10, 40, 60].into_iter().flat_map(|it| sites.iter().zip(iter::repeat(it))) {
+            self.fleet.world.pause(site);
+            self.run(CLEAN, millis);
+            self.fleet.world.resume(site, true);
+            self.run(CLEAN, 200);
+        }
     }
 
     fn run(&mut self, conditions: Conditions, lasting: Millis) -> Spell {
@@ -171,21 +188,98 @@ impl Stage {
         self.run(CLEAN, 2000);
         let after = self.run(CLEAN, 2000);
         self.run(CLEAN, 200);
+        self.assert_nothing_but_waiting();
+        assert!(after.wait(0.99) <= 50 && after.bytes_per_milli > 2 * BARE_BYTES, "{after}");
+    }
+
+    /// The last spell is there to let the others' requests end.
+    fn assert_nothing_but_waiting(&mut self) {
         self.spells.pop();
         let unanswered = Vec::from_iter(self.spells.iter().map(|it| it.lock()).map(|it| it.failed + it.open));
         assert!(unanswered.iter().all(|&it| it == 0), "{unanswered:?} requests have failed or still wait");
         assert_eq!(self.generations(), self.generations, "no tenant is fenced");
-        assert!(after.wait(0.99) <= 50 && after.bytes_per_milli > 2 * BARE_BYTES, "{after}");
     }
 }
 
 #[test]
-fn lost_packets_cost_only_waiting() {
+fn a_lost_packet_seldom_costs_a_round_trip() {
     let mut stage = Stage::set(1);
-    for (loss, most) in [(0.01, 150), (0.03, 400)] {
+    for (loss, most) in [(0.001, 43), (0.01, 48), (0.03, 60)] {
         let spell = stage.run(lossy(loss), 4000);
         assert!(spell.wait(0.99) <= most && spell.backlog < 128 << 10, "{loss}: {spell}");
     }
+    stage.end();
+}
+
+#[test]
+fn with_one_replica_down_a_repeat_stands_in_for_a_lost_message() {
+    let mut stage = Stage::set(6);
+    let leader = stage.fleet.leader();
+    let follower = *stage.fleet.replicas.iter().find(|&&it| Some(it) != leader).unwrap();
+    stage.fleet.world.net.cut(stage.host, follower);
+    stage.run(lossy(0.001), 1000);
+    let spell = stage.run(lossy(0.001), 6000);
+    assert!(spell.wait(0.99) <= 50, "{spell}");
+    stage.fleet.world.net.mend_all();
+    stage.end();
+}
+
+#[test]
+fn a_clean_path_gets_one_link_and_no_repeats() {
+    let mut stage = Stage::set(7);
+    let (before, spell) = (stage.dials(), stage.run(CLEAN, 4000));
+    assert!(stage.dials() == before && (2 * BARE_BYTES..1400).contains(&spell.bytes_per_milli), "{spell}");
+}
+
+#[test]
+fn a_pause_of_the_host_or_of_one_replica_opens_no_link() {
+    let mut stage = Stage::set(11);
+    let before = stage.dials();
+    stage.pause_in_turn(&[stage.host, stage.fleet.replicas[0]]);
+    assert_eq!(stage.dials(), before);
+}
+
+#[test]
+fn pauses_cut_no_window_of_a_host_that_spreads() {
+    let mut stage = Stage::set(12);
+    stage.run(lossy(0.01), 1000);
+    stage.run(CLEAN, 100);
+    // A window that the loss has cut unseen would show only when it is next filled, however much later.
+    stage.fleet.replicas.iter().for_each(|&replica| stage.fleet.world.net.reset(replica));
+    let at_reset = stage.dials();
+    stage.run(CLEAN, 2400);
+    let before = stage.dials();
+    stage.pause_in_turn(&[&[stage.host], &stage.fleet.replicas[..]].concat());
+    let spell = stage.run(CLEAN, 1000);
+    assert!(before > at_reset + 30 && spell.bytes_per_milli > 2 * BARE_BYTES, "{spell}");
+    assert_eq!(stage.dials(), before);
+}
+
+#[test]
+fn messages_that_are_lost_for_good_repeated_or_reordered_cost_only_waiting() {
+    planted::make_carriers_unruly(2);
+    let mut stage = Stage::set(8);
+    let spell = stage.run(CLEAN, 4000);
+    stage.run(CLEAN, 500);
+    assert!(spell.wait(0.99) <= 50, "{spell}");
+    stage.assert_nothing_but_waiting();
+}
+
+#[test]
+fn loss_among_the_replicas_and_among_the_mirrors_costs_only_waiting() {
+    let mut stage = Stage::set(9);
+    let (net, leader) = (stage.fleet.world.net.clone(), stage.fleet.leader());
+    for loss in [0.01, 0.03, 0.0] {
+        for (sites, delay) in [(&stage.fleet.replicas, 2), (&stage.fleet.hosts, 0)] {
+            for (position, &one) in sites.iter().enumerate() {
+                let conditions = Conditions { delay, ..lossy(loss) };
+                sites[..position].iter().for_each(|&other| net.set_path(one, other, conditions));
+            }
+        }
+        let spell = stage.run(CLEAN, if loss > 0.0 { 5000 } else { 10 });
+        assert!(loss == 0.0 || spell.wait(0.99) <= 150, "{loss}: {spell}");
+    }
+    assert_eq!(stage.fleet.leader(), leader);
     stage.end();
 }
 
@@ -206,11 +300,32 @@ fn a_path_too_narrow_for_every_anchor_gets_the_newest() {
 }
 
 #[test]
+fn no_generation_ends_for_waiting_while_links_that_are_backed_up_deliver() {
+    let mut stage = Stage::set_with(10, Limits { stall: Duration::from_millis(700), ..Limits::default() });
+    let spell = stage.run(narrow(0.25), 4000);
+    stage.end();
+    assert!(spell.wait(0.97) > 900, "many have waited for longer than a stall: {spell}");
+}
+
+#[test]
 fn one_narrow_link_has_no_backlog_and_delays_nobody() {
     let mut stage = Stage::set(4);
     let spell = stage.run_each([narrow(1.0), CLEAN, CLEAN], 3000);
     assert!(spell.wait(0.99) <= 50 && spell.backlog < 128 << 10, "{spell}");
     stage.end();
+}
+
+#[test]
+fn one_slow_or_narrow_link_stops_nobodys_riding() {
+    let mut stage = Stage::set(13);
+    let slow = Conditions { delay: CLEAN.delay + 10, ..CLEAN };
+    for (third, lasting) in [(slow, 1500), (narrow(1.0), 2500)] {
+        stage.run_each([CLEAN, CLEAN, third], 500);
+        let spell = stage.run_each([CLEAN, CLEAN, third], lasting);
+        assert!(spell.bytes_per_milli > 3 * BARE_BYTES && spell.wait(0.5) <= 38, "{third:?}: {spell}");
+    }
+    stage.run(CLEAN, 200);
+    stage.assert_nothing_but_waiting();
 }
 
 #[test]

@@ -5,9 +5,7 @@ use std::collections::BTreeMap;
 use keelbox_sim::roll::{Plan, Rolled, run};
 
 fn roll(library: Option<&'static str>) -> Rolled {
-    let size = std::env::var("ROLL").unwrap_or("3,8,100".into());
-    let size = Vec::from_iter(size.split(',').map(|it| it.parse::<usize>().expect("ROLL has three numbers")));
-    let rolled = run(0, Plan { hosts: size[0], tenants_per_host: size[1], writes: size[2] as f64, library });
+    let rolled = run(0, Plan { hosts: 3, tenants_per_host: 8, writes: 100.0, library }.sized_by_variable());
     let mut seconds = BTreeMap::<_, [u64; 4]>::new();
     for write in &rolled.writes {
         let (second, at) =

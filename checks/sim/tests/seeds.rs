@@ -19,6 +19,14 @@ fn a_seed_replays_exactly() {
     campaign::assert_replay_exactly(SEEDS.take(8));
 }
 
+#[test]
+fn seeds_pass_though_the_witnesses_messages_are_lost_repeated_and_reordered() {
+    planted::make_carriers_unruly(10);
+    for seed in SEEDS.take(6) {
+        assert!(run(seed).is_ok_and(|run| run.report.passed()), "seed {seed}");
+    }
+}
+
 /// The history checker must object to some seed. A panic does not count.
 fn is_caught(bug: Bug) -> bool {
     planted::plant(Some(bug));

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use keelbox_sim::stock::{
-    Weather, delay_an_exec, messages, run, write_behind_a_move, write_through_a_freeze,
+    Weather, delay_an_exec, limits, messages,
+    once::{self, Fault, Way},
+    run, waits_in_an_outage, write_behind_a_move, write_through_a_freeze,
 };
 
 fn seeds(default: u64) -> std::ops::Range<u64> {
@@ -40,11 +42,117 @@ fn moves_drains_and_stops_give_no_error() {
 }
 
 #[test]
-fn a_write_that_a_relay_has_called_unknown_never_passes_a_later_one() {
+fn a_limit_makes_no_client_repeat_a_write_or_doubt_one() {
+    let errors = errors_in(Weather::Limits, 4);
+    assert!(errors.contains_key("TRYAGAIN") && !errors.contains_key("UNKNOWN"), "{errors:?}");
+}
+
+#[test]
+fn a_flood_gets_its_tenants_rate_and_its_backlog_ends_with_it() {
+    for (host, rate) in [(0, 400), (3, 400), (0, 5000), (3, 5000)] {
+        let flooded = limits::flood(rate.into(), host, (rate, 10), 200);
+        println!("{rate} a second through host {host}: {flooded:?}");
+        assert_eq!(flooded.counted, flooded.acknowledged);
+        // Ten seconds, one that is saved up, and the last requests' wait.
+        assert!((2000..=200 * 15).contains(&flooded.acknowledged));
+        assert!(flooded.errors.keys().all(|word| word == "TRYAGAIN" || word == "ERR"));
+        assert!(flooded.longest_wait < keelbox_enclave::PATIENCE);
+    }
+}
+
+#[test]
+fn a_write_that_a_relay_has_given_up_never_passes_a_later_one() {
     for (seed, stalled_for) in [(0, 0), (1, 200), (2, 1500)] {
-        let told = delay_an_exec(seed, stalled_for);
-        assert!(told[0].starts_with("-UNKNOWN "), "{told:?}");
-        assert_eq!(told[1..], ["+OK", "$5 later"]);
+        assert_eq!(delay_an_exec(seed, stalled_for), ["*1 +OK", "+OK", "$5 later"]);
+    }
+}
+
+/// Returns the errors that the clients were given.
+fn errors_through(faults: &[Fault], has_long_reads: bool) -> Vec<String> {
+    errors_by(Way::Relays, faults, has_long_reads)
+}
+
+fn errors_by(way: Way, faults: &[Fault], has_long_reads: bool) -> Vec<String> {
+    if let Ok(filter) = tracing_subscriber::EnvFilter::try_from_default_env() {
+        let _ = tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).try_init();
+    }
+    let errors = |seed| {
+        let verdict = once::run(seed, way, faults, has_long_reads);
+        println!(
+            "seed {seed}: {} requests, {} errors, {:?}",
+            verdict.requests,
+            verdict.errors.len(),
+            verdict.pauses
+        );
+        assert!(verdict.requests > 500 && verdict.wrongs.is_empty(), "seed {seed}: {:#?}", verdict.wrongs);
+        verdict.errors.into_iter().map(move |error| format!("seed {seed}: {error}"))
+    };
+    seeds(if way == Way::Relays { 2 } else { 1 }).flat_map(errors).collect()
+}
+
+/// B913
+#[test]
+fn a_lost_owner_costs_a_relayed_client_no_error_and_each_write_runs_exactly_once() {
+    let errors = errors_through(&[Fault::Reset, Fault::Hang, Fault::Kill, Fault::PowerCut], false);
+    assert!(errors.is_empty(), "{errors:#?}");
+}
+
+#[test]
+fn no_relayed_write_runs_twice_through_clones_and_two_failovers_in_a_row() {
+    errors_through(&[Fault::TwoKills, Fault::Clone, Fault::Reset, Fault::TwoKills], true);
+}
+
+#[test]
+fn through_connect_a_lost_owner_costs_no_error_and_no_write_passes_a_later_one() {
+    let faults = [Fault::Kill, Fault::Hang, Fault::Stop, Fault::Reset, Fault::PowerCut, Fault::CutOff];
+    let errors = errors_by(Way::Connect, &faults, false);
+    assert!(errors.is_empty(), "{errors:#?}");
+}
+
+#[test]
+fn through_connect_a_lost_relay_costs_no_error() {
+    let errors =
+        errors_by(Way::ConnectIndirectly, &[Fault::Hang, Fault::Kill, Fault::Stop, Fault::Hang], false);
+    assert!(errors.is_empty(), "{errors:#?}");
+}
+
+#[test]
+fn through_connect_no_write_runs_twice_through_clones_and_outages() {
+    let errors = errors_by(Way::Connect, &[Fault::Clone, Fault::AllHang, Fault::TwoKills], true);
+    assert!(errors.iter().any(|it| it.contains("-UNKNOWN")), "no write met the outage");
+}
+
+#[test]
+fn connect_answers_within_four_seconds_while_every_host_hangs() {
+    for (reply, wait) in waits_in_an_outage(0) {
+        assert!(reply.starts_with('-') && wait.as_millis() < 4000, "{reply} after {wait:?}");
+    }
+}
+
+/// Some of them read their client's counter, so a second run would show the write behind them.
+#[test]
+fn a_long_read_with_a_write_behind_it_gets_its_own_reply_through_a_failover() {
+    for way in [Way::Relays, Way::Connect] {
+        let errors = errors_by(way, &[Fault::Kill, Fault::Hang, Fault::Kill], true);
+        assert!(errors.is_empty(), "{errors:#?}");
+    }
+}
+
+/// A reset can take a preview with it, while the write behind that read still lands.
+#[test]
+fn a_reset_fails_no_request_but_a_long_read() {
+    let errors = errors_through(&[Fault::Reset, Fault::Kill, Fault::Reset], true);
+    assert!(errors.iter().all(|it| it.contains("GET long") && it.contains(": -FENCED ")), "{errors:#?}");
+}
+
+/// B2442
+#[test]
+fn a_failover_under_a_limit_leaves_no_request_in_doubt() {
+    for way in [Way::Relays, Way::Connect] {
+        let errors = errors_by(way, &[Fault::KillUnderLimit(12, 0), Fault::KillUnderLimit(0, 500)], false);
+        let doubts =
+            Vec::from_iter(errors.iter().filter(|it| it.contains("UNKNOWN") || it.contains("FENCED")));
+        assert!(errors.len() > 10 && doubts.is_empty(), "{doubts:#?}");
     }
 }
 

@@ -38,6 +38,7 @@ impl Client {
         let (region, limits) = Default::default();
         let mut fleet = Fleet::start(0, Shape { copies: 3, tenants: 1, region, limits, ..Shape::default() });
         fleet.world.net.steady();
+        fleet.world.keep_time();
         fleet.replicas.iter().for_each(|replica| fleet.world.net.set_distance(*replica, TRIP));
         fleet.sites().into_iter().for_each(|site| set_up(&mut fleet.world, site));
         // Until the pace no longer takes the new distance for a queue.
@@ -190,4 +191,84 @@ fn holders_sync_many_ticks_at_once_and_writes_wait_no_longer_for_that() {
     let (median, longest, syncs) = fleet.wait(load).flatten().unwrap();
     assert!(median <= TRIP + 10 && syncs <= WRITES / 16, "{median} ms, {syncs} syncs");
     assert!(longest <= TRIP + TRIP / 4, "one write took {longest} ms");
+}
+
+impl Client {
+    /// Stores so many keys, named from `k0` on, with values that the first read has to fetch from the disk.
+    fn store_cold_values(&mut self, count: usize) -> String {
+        let value = "v".repeat(10_000);
+        (0..count).for_each(|number| assert_eq!(self.call(&format!("SET k{number} {value}")).0, "+OK"));
+        value
+    }
+}
+
+/// The mirrors make the writes durable meanwhile.
+#[test]
+fn a_cold_value_is_read_during_the_trip_and_the_writes_behind_it_do_not_change_it() {
+    for (behind, replies) in
+        [("SET other 1", "+OK"), ("SET k0 new; GET k0", "+OK $3 new"), ("FLUSHDB", "+OK")]
+    {
+        let mut client = Client::on_steady_disks();
+        let value = client.store_cold_values(1);
+        let owner = client.fleet.hosts[0];
+        let reads = client.fleet.world.disk(owner).counts().reads;
+        client.fleet.world.hang_disk(owner, TRIP * 3 / 4);
+        let (said, took) = client.call(&format!("GET k0; {behind}"));
+        assert_eq!(said, format!("$10000 {value} {replies}"));
+        assert!(took < TRIP + TRIP / 4, "{behind}: {took} ms");
+        assert!(client.fleet.world.disk(owner).counts().reads > reads);
+    }
+}
+
+#[test]
+fn a_value_that_the_disk_withholds_fails_only_its_own_read() {
+    let mut client = Client::on_steady_disks();
+    client.store_cold_values(1);
+    client.fleet.world.hang_disk(client.fleet.hosts[0], 4500);
+    let (said, _) = client.call("INCR n; GET k0; INCR n");
+    assert!(said.starts_with(":1 -TRYAGAIN") && said.ends_with(" :2"), "{said}");
+}
+
+/// The disk serves only what it is asked for while the first command waits for it.
+#[test]
+fn commands_that_arrive_behind_a_cold_one_go_to_the_disk_at_once() {
+    const KEYS: usize = 5;
+    let mut client = Client::on_steady_disks();
+    let value = client.store_cold_values(KEYS);
+    let (owner, began) = (client.fleet.hosts[0], client.fleet.world.now());
+    client.fleet.world.hang_disk(owner, TRIP / 2);
+    for number in 0..KEYS {
+        let stream = client.stream.clone();
+        let request = format!("MGET k{number}\r\n");
+        client
+            .fleet
+            .world
+            .spawn(owner, async move { stream.lock().await.write_all(request.as_bytes()).await.unwrap() });
+        client.fleet.run_for(5);
+    }
+    client.fleet.world.hang_disk(owner, 10 * TRIP);
+    assert_eq!(client.call("ECHO end").0, format!("*1 $10000 {value} ").repeat(KEYS) + "$3 end");
+    assert!(client.fleet.world.now() - began < 2 * TRIP);
+}
+
+#[test]
+fn a_move_waits_for_a_short_upload_and_not_for_a_long_one() {
+    let mut client = Client::new();
+    let fleet = &mut client.fleet;
+    for (upload_millis, is_stored) in [(3 * TRIP, true), (30 * TRIP, false)] {
+        let name = fleet.names[0].clone();
+        let moved = fleet.in_enclave(fleet.hosts[0], async move |enclave| {
+            let tenant = enclave.tenant(&name).await.unwrap();
+            let (upload, generation) = (tenant.begin_upload().await, tenant.generation());
+            let slowly = async {
+                sleep(Duration::from_millis(upload_millis)).await;
+                let is_stored = tenant.generation() == generation;
+                drop(upload);
+                is_stored
+            };
+            tokio::join!(slowly, async { drop(enclave.release(&name).await.unwrap()) }).0
+        });
+        assert_eq!(fleet.wait(moved).flatten(), Some(is_stored), "{upload_millis} ms");
+        fleet.run_for(5000);
+    }
 }

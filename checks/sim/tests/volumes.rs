@@ -45,7 +45,7 @@ async fn open(enclave: Enclave, session: &Session) -> Volume {
     let (machine, address) = (enclave.machine().clone(), String::from("host-0:2"));
     let authority = Authority::generate(&machine);
     let tls = authority.server_certificate(&["host-0".into()]).unwrap().tls_config().unwrap();
-    tokio::spawn(keelbox_resp::serve(enclave, machine.net.listen(&address).await.unwrap(), tls));
+    tokio::spawn(keelbox_resp::serve(enclave, machine.net.listen(&address).await.unwrap(), tls, None));
     let (tenant, secret) = (session.name().to_string(), session.secret().as_str().into());
     let login =
         Login { addresses: vec![address], ca: authority.ca_pem().into(), tenant, secret, secret_file: None };

@@ -4,7 +4,7 @@
 //! The first that settles the change's matter ends the order, whether it is the order's own or a rival's. Other fences, such as
 //! a failover's, only cost a try. So does a rival's rotation.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keelbox_chain::{Head, TenantName};
 use keelbox_enclave::{
     Error,
@@ -32,7 +32,9 @@ impl Step {
             Change::NewSecret => {
                 old.sealed_secret != new.sealed_secret && self.before.era() == self.after.era()
             }
+            Change::Rekey => old.later_key() != new.later_key(),
             Change::Quota { .. } => old.quota_bytes != new.quota_bytes || reaffirms,
+            Change::Limits(change) => change.concerns(old.grants.limits, new.grants.limits) || reaffirms,
             // Every suspension names its own generation, so only a resumption can leave things as they are.
             Change::Suspend | Change::Resume => {
                 old.grants.suspended_since != new.grants.suspended_since
@@ -92,16 +94,23 @@ impl Admin {
                     matches!(change, Change::Delete | Change::DeleteAt(_)) || !step.after.is_deleted(),
                     Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted"))
                 );
-                // A quota that is undone loses nothing and lets nobody in, so it need not wait for hosts that are down.
-                if !matches!(change, Change::Quota { .. }) {
+                // A quota or a limit that is undone loses nothing and lets nobody in, so it need not wait for hosts that are down.
+                if !matches!(change, Change::Quota { .. } | Change::Limits(_)) {
                     self.make_lasting(&next).await?;
                 }
                 return Ok(step);
+            }
+            if let (Change::Rekey, Err(error)) = (&change, &outcome)
+                && let Some(Failure::Declined(_, Error::Refused(cause))) = error.downcast_ref()
+            {
+                bail!(Code::Refused.saying(format!("the key of {name} is unchanged: {cause}")));
             }
             // A newer generation shows an owner at work, which gets the next try. But a rotation needs its reply too.
             let lacks_reply =
                 matches!(change, Change::NewSecret) && outcome.as_ref().is_err_and(leaves_doubt);
             (from_outside, head) = (next.generation() == head.generation() || lacks_reply, next);
+            // No write waits for a new key, so it is not worth barring an owner.
+            from_outside &= !matches!(change, Change::Rekey);
             deadline
                 .retry_after(outcome.err().map_or("the head has moved".into(), |e| e.to_string()))
                 .await?;
@@ -129,7 +138,7 @@ impl Admin {
             self.require_holders_heard(head).await?;
         }
         self.require_undisputed(head).await?;
-        let outcome = self.order_any(order).await;
+        let outcome = self.order_with_key(head, order).await;
         // An idle owner would not learn of the fence until its next request.
         let _ = self.notify(&owner, name).await;
         Ok(outcome)

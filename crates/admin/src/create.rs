@@ -7,11 +7,12 @@ use std::{collections::BTreeSet, str::FromStr};
 
 use anyhow::{Result, bail, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::OptionFuture, stream};
-use keelbox_chain::{Digest, Head, HostName, TenantName, Version};
+use keelbox_chain::{Digest, Head, HostName, TenantId, TenantLimits, TenantName, Version};
 use keelbox_enclave::{
     Error,
     admin::{Creation, Order, Outcome, Recall, RequestId},
 };
+use keelbox_machine::level::Level;
 use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
@@ -47,11 +48,26 @@ impl FromStr for IdempotencyKey {
     }
 }
 
+impl IdempotencyKey {
+    /// For a recovery, which has these further fields. No caller's own key has a line break, so no clone's equals it.
+    /// Fences keep a digest of this, so it can never change.
+    pub fn of_a_recovery(self, at: Option<&str>, id: Option<TenantId>) -> Self {
+        Self(format!(
+            "{}\n{}\n{}",
+            self.0,
+            id.map(|it| it.to_string()).unwrap_or_default(),
+            at.unwrap_or_default()
+        ))
+    }
+}
+
 /// A request for a tenant.
 pub struct NewTenant {
     pub name: TenantName,
     /// By default the source's, or [`DEFAULT_QUOTA_BYTES`].
     pub quota_bytes: Option<u64>,
+    /// Only for a tenant with no source. Any other has its source's.
+    pub limits: TenantLimits,
     /// By default a lightly loaded one.
     pub host: Option<HostName>,
     pub key: Option<IdempotencyKey>,
@@ -64,6 +80,7 @@ impl NewTenant {
         Self {
             name: name.clone(),
             quota_bytes: Some(quota_bytes),
+            limits: TenantLimits::default(),
             host: host.cloned(),
             key: None,
             source: None,
@@ -73,7 +90,10 @@ impl NewTenant {
     /// The same key with other fields is another request. Fences keep a digest of this, so it can never change.
     fn id(&self, source: Option<impl Serialize>) -> Option<RequestId> {
         let IdempotencyKey(key) = self.key.as_ref()?;
-        let fields = postcard::to_stdvec(&(key, &self.name, self.quota_bytes, &self.host, source));
+        let mut fields = postcard::to_stdvec(&(key, &self.name, self.quota_bytes, &self.host, source));
+        if !self.limits.is_empty() {
+            fields = fields.and_then(|fields| postcard::to_extend(&self.limits, fields));
+        }
         Some(RequestId(Digest::of(&fields.expect("the fields serialise"))))
     }
 
@@ -191,6 +211,9 @@ impl Admin {
         new: &NewTenant,
     ) -> Result<Created> {
         self.require_power_to_create(contents)?;
+        if !new.limits.is_empty() {
+            self.require_level(Level::NINE).await?;
+        }
         let canvass = self.canvass(&new.name);
         let place = OptionFuture::from(new.host.as_ref().map(|host| self.open_place_of(host))).map(Ok);
         let ((), place, head) =
@@ -213,6 +236,11 @@ impl Admin {
         let creator =
             Creator { admin: self, new: &NewTenant::plain(name, quota_bytes, None), contents, place };
         creator.run(offered, self.any_head(name).await?, None).await.map(Created::without_key)
+    }
+
+    /// Whether an earlier request with this key and these fields made the name's last tenant. A repeat then needs no contents.
+    pub async fn has_carried_out(&self, new: &NewTenant) -> Result<bool> {
+        Ok(new.key.is_some() && self.has_made(new, self.any_head(&new.name).await?.as_ref()))
     }
 
     /// The id under which the request has made this tenant, if it has.
@@ -305,12 +333,17 @@ impl Creator<'_, '_> {
                     secret.map(|secret| (secret, head.descriptor().owner.host.clone()))
                 }
                 (tombstone, canvass) => {
-                    ensure!(
-                        !has_mark && (tombstone.is_none() || !admin.has_ever_made(new).await?),
-                        Code::Refused.saying(format!(
-                            "this idempotency key made {name}, which has since been deleted; a new tenant needs a new key"
-                        ))
-                    );
+                    if has_mark || (tombstone.is_some() && admin.has_ever_made(new).await?) {
+                        // Another try may have made it since the tombstone was read.
+                        head = admin.any_head(name).await?.filter(|it| !it.is_deleted());
+                        ensure!(
+                            admin.has_made(new, head.as_ref()),
+                            Code::Refused.saying(format!(
+                                "this idempotency key made {name}, which has since been deleted; a new tenant needs a new key"
+                            ))
+                        );
+                        continue;
+                    }
                     caller::require_present()?;
                     if let Some(tombstone) = &tombstone {
                         admin.of_ledger(admin.ledger.unbar(tombstone)).await??;
@@ -393,6 +426,7 @@ impl Creator<'_, '_> {
         let [_, id] = self.new.ids();
         let order = match (self.contents, id) {
             (Some(contents), id) => return self.admin.send_recovery(place, creation, id, contents).await,
+            (None, id) if !self.new.limits.is_empty() => Order::CreateLimited(creation, id, self.new.limits),
             (None, Some(id)) => Order::CreateOnce(creation, id),
             (None, None) => Order::Create(creation),
         };

@@ -7,7 +7,8 @@ use futures::future::join_all;
 use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_enclave::{Error, admin::Order};
 use keelbox_ledger_client::{DrainTurn, HostBook, HostInfo};
-use keelbox_seal::Power;
+use keelbox_machine::level::Level;
+use keelbox_seal::{MoveOrder, Power};
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
@@ -52,7 +53,15 @@ impl Admin {
                 let newest = self.head(name).await?;
                 ensure!(newest.tenant() == head.tenant(), name_reused(name));
                 caller::require_present()?;
-                let order = Order::MoveHere(name.clone(), newest.generation());
+                if let Err(failure) = self.lend_for_own_copy(&place, &newest).await {
+                    *setback.lock() = failure.to_string();
+                }
+                let order = if self.machine.levels.allow(Level::NINE) {
+                    let signed = MoveOrder::sign(&self.identity, &newest, host)?;
+                    Order::MoveHereBy(name.clone(), newest.generation(), signed)
+                } else {
+                    Order::MoveHere(name.clone(), newest.generation())
+                };
                 match self.order(&place, order, MOVE).await {
                     Ok(_) => return Ok(()),
                     Err(refusal @ Failure::Declined(_, Error::Refused(_) | Error::TooLarge(_))) => {

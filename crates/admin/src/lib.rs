@@ -19,10 +19,12 @@ pub mod diagnosis;
 mod doubt;
 mod grants;
 mod hosts;
+mod keys;
 mod last_point;
 pub mod ledger;
 pub mod leftovers;
 mod recover;
+mod rekey;
 mod restore;
 mod revoke;
 pub mod rewind;
@@ -122,6 +124,7 @@ pub struct Admin {
     /// Hosts that the ledger had not heard from, and that did not answer when last asked about a name.
     absent: Mutex<BTreeSet<Place>>,
     takes_lost_names: bool,
+    keys: keys::Keys,
     /// Silent holders that a restore or a deletion need not hear.
     waived: Vec<HostName>,
     patience: Duration,
@@ -203,6 +206,7 @@ impl Admin {
             tallies: tally::Tallies::default(),
             absent: Mutex::default(),
             takes_lost_names: false,
+            keys: keys::Keys::default(),
             waived: Vec::new(),
             patience,
             links: Mutex::default(),
@@ -325,8 +329,10 @@ impl Admin {
             order,
             Order::Create(_)
                 | Order::CreateOnce(..)
+                | Order::CreateLimited(..)
                 | Order::Amend { .. }
                 | Order::MoveHere(..)
+                | Order::MoveHereBy(..)
                 | Order::Reinstate(_)
                 | Order::ReinstateWithout(..)
                 | Order::Discard(_)
@@ -388,11 +394,11 @@ impl Admin {
         Ok(self.order(any.context(Code::Unavailable.saying("no host is running"))?, order, ORDER).await?)
     }
 
-    /// The same, but it tries the owner of `head` first, since only the ledger's first group lists the other hosts.
+    /// [`order_with_key`](Self::order_with_key), but it tries the owner of `head` first, since only the ledger's first group lists the other hosts.
     async fn order_near(&self, head: &Head, order: Order) -> Result<Outcome> {
         match self.order(&Place::from(&head.descriptor().owner), order.clone(), QUESTION).await {
             Ok(outcome) => Ok(outcome),
-            Err(_) => self.order_any(order).await,
+            Err(_) => self.order_with_key(head, order).await,
         }
     }
 

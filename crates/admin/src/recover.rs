@@ -82,6 +82,7 @@ impl Admin {
         supply: &Supply<'_>,
     ) -> Result<()> {
         let Contents { source, bytes, chunks } = supply().await.context(Unusable)?;
+        self.see_to_key(place, source.head()).await?;
         let link = self.node.connect(&place.address, &place.peer(), RECOVER_SERVICE).await;
         let link = link.with_context(|| format!("{} does not answer", place.host))?;
         self.note_change();

@@ -7,7 +7,7 @@ use keelbox_enclave::{
     Error, State,
     admin::{Order, Outcome, RESTORE_SERVICE, RestoreOrder, RestoreRequest},
 };
-use keelbox_seal::Power;
+use keelbox_seal::{Boxes, Power};
 use tokio::time::{Duration, Instant, sleep, timeout};
 
 use crate::{Admin, Code, Contents, Deadline, Failure, ORDER, Place, QUESTION, RETRY, backup::Backup};
@@ -127,6 +127,10 @@ impl Admin {
         let link = link.with_context(|| {
             Code::Unavailable.saying(format!("{} does not answer; name another host with --on", place.host))
         })?;
+        self.see_to_key(&place, head).await?;
+        if !Boxes::has_key(head.descriptor(), backup.head().descriptor().later_key()) {
+            self.see_to_key(&place, backup.head()).await?;
+        }
         self.note_change();
         let (mut orders, mut replies) = link.split::<RestoreOrder, Result<(), Error>>();
         let mut reply = async |within| match timeout(within, replies.recv()).await {

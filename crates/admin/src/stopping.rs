@@ -1,9 +1,9 @@
-//! Whether a node can be stopped now, with every tenant still taking writes. It is advice, and holds no lock.
+//! Whether some nodes can be stopped together now, with every tenant still taking writes. It is advice, and holds no lock.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail};
-use futures::future::join_all;
+use anyhow::Result;
+use futures::future::{join_all, try_join_all};
 use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_enclave::{
     Condition,
@@ -11,23 +11,26 @@ use keelbox_enclave::{
 };
 use keelbox_ledger_client::GroupStatus;
 
-use crate::{Admin, Code};
+use crate::Admin;
 
 /// With mirrors, a write needs this many whole copies.
 const WRITING_COPIES: usize = 2;
 
 impl Admin {
-    /// `Ok(Err(cause))` if stopping `host` now would stop a tenant's writes.
-    pub async fn may_stop_host(&self, host: &HostName) -> Result<Result<(), String>> {
-        self.place_of(host).await?;
-        let (mut heads, heard) = tokio::try_join!(self.heads_on(host), self.of_ledger(self.ledger.hosts()))?;
-        heads.retain(|head| !head.is_deleted());
+    /// `Ok(Err(cause))` if stopping these `hosts` now would stop a tenant's writes.
+    pub async fn may_stop_hosts(&self, hosts: &BTreeSet<HostName>) -> Result<Result<(), String>> {
+        let heard = self.of_ledger(self.ledger.hosts()).await?;
+        hosts.iter().try_for_each(|host| self.place_among(&heard, host).map(drop))?;
+        let heads = try_join_all(hosts.iter().map(|host| self.heads_on(host))).await?.into_iter().flatten();
+        let heads =
+            heads.filter(|head| !head.is_deleted()).map(|head| (head.descriptor().name.clone(), head));
+        let heads = Vec::from_iter(BTreeMap::from_iter(heads).into_values());
         let holders = BTreeSet::from_iter(heads.iter().flat_map(|head| head.descriptor().holders()));
         let reports = self.reports(heads.iter(), &heard, |host| holders.contains(host)).await;
         let drained = heard.iter().filter(|it| it.draining).map(|it| &it.owner.host).collect();
         let cell = Cell::new(&reports, drained);
         let mut causes = heads.iter().filter_map(|head| {
-            Some((head, cell.objection(head, self.ledger.group_of(&head.descriptor().name), host)?))
+            Some((head, cell.objection(head, self.ledger.group_of(&head.descriptor().name), hosts)?))
         });
         let Some((first, cause)) = causes.next() else { return Ok(Ok(())) };
         let others = match causes.count() {
@@ -37,27 +40,35 @@ impl Admin {
         Ok(Err(format!("{} {cause}{others}", first.descriptor().name)))
     }
 
-    /// The same for a replica. Each group that it `runs`, going by the address of that group's member, must keep a majority,
-    /// and let the replica start again.
-    pub async fn may_stop_replica(
+    /// The hosts that have told the ledger that they are in this zone.
+    pub async fn hosts_in(&self, zone: &str) -> Result<BTreeSet<HostName>> {
+        let mut heard = self.of_ledger(self.ledger.hosts()).await?;
+        heard.retain(|it| it.ties.as_ref().is_some_and(|ties| ties.zone.as_deref() == Some(zone)));
+        Ok(heard.into_iter().map(|it| it.owner.host).collect())
+    }
+
+    /// The same for replicas. `stops` says whether one of them runs a group's member, given its name and address. Each such
+    /// group must keep a majority, and let them start again. `None` if there is no such group.
+    pub async fn may_stop_replicas(
         &self,
-        name: &str,
-        runs: impl Fn(usize, &str) -> bool,
-    ) -> Result<Result<(), String>> {
-        let mut groups = self.ledger.status().await;
-        groups.retain(|it| {
-            it.replicas
+        stops: impl Fn(usize, &str, &str) -> bool,
+    ) -> Option<Result<(), String>> {
+        let groups = self.ledger.status().await;
+        let groups = Vec::from_iter(groups.iter().filter_map(|group| {
+            let members = group
+                .replicas
                 .iter()
-                .zip(&it.addresses)
-                .any(|((member, _), address)| member == name && runs(it.group, address))
-        });
-        if groups.is_empty() {
-            bail!(Code::NoSuchHost.saying(format!("{name} runs no group of the ledger")));
-        }
-        let verdict = async |group: &GroupStatus| {
-            group.may_stop(name)?;
+                .zip(&group.addresses)
+                .map(|((name, _), address)| (name.as_str(), address));
+            let names = Vec::from_iter(
+                members.filter(|(name, address)| stops(group.group, name, address)).map(|it| it.0),
+            );
+            (!names.is_empty()).then_some((group, names))
+        }));
+        let verdict = async |group: &GroupStatus, names: &[&str]| {
+            group.may_stop(names)?;
             let misses = self.ledger.hosts_that_miss(group.group, group.answering()).await;
-            misses.iter().find(|(_, missed)| group.is_needed_without(**missed, name)).map_or(
+            misses.iter().find(|(_, missed)| group.is_needed_without(**missed, names)).map_or(
                 Ok(()),
                 |(host, missed)| {
                     Err(format!(
@@ -68,11 +79,13 @@ impl Admin {
                 },
             )
         };
-        Ok(join_all(Vec::from_iter(groups.iter().map(verdict))).await.into_iter().collect())
+        let verdicts =
+            join_all(Vec::from_iter(groups.iter().map(|(group, names)| verdict(group, names)))).await;
+        (!verdicts.is_empty()).then(|| verdicts.into_iter().collect())
     }
 }
 
-/// What the hosts that share tenants with one host say.
+/// What the hosts that share tenants with the stopping ones say.
 struct Cell<'a> {
     reports: BTreeMap<&'a HostName, &'a HostReport>,
     served: BTreeMap<(&'a HostName, &'a TenantName), &'a ServedReport>,
@@ -91,15 +104,22 @@ impl<'a> Cell<'a> {
         }
     }
 
-    /// Why the tenant of `head` cannot do without `host`, if it cannot.
-    fn objection(&self, head: &Head, group: usize, host: &HostName) -> Option<String> {
+    /// Why the tenant of `head` cannot do without `hosts`, if it cannot.
+    fn objection(&self, head: &Head, group: usize, hosts: &BTreeSet<HostName>) -> Option<String> {
         let descriptor = head.descriptor();
         let owner = &descriptor.owner.host;
-        let others = Vec::from_iter(descriptor.holders().filter(|holder| *holder != host));
+        let others = Vec::from_iter(descriptor.holders().filter(|holder| !hosts.contains(*holder)));
         if others.len() < WRITING_COPIES {
-            let is_needed = owner == host || descriptor.mirrors.contains(host);
-            return is_needed
-                .then(|| format!("has too few other copies: run `keelbox host drain {host}` first"));
+            let needed = Vec::from_iter(
+                [owner].into_iter().chain(&descriptor.mirrors).filter(|it| hosts.contains(*it)),
+            );
+            return match needed[..] {
+                [] => None,
+                [host] => Some(format!("has too few other copies: run `keelbox host drain {host}` first")),
+                [one, other, ..] => {
+                    Some(format!("has copies on both {one} and {other}: stop them one at a time"))
+                }
+            };
         }
         let served = self.served.get(&(owner, &descriptor.name));
         let Some(served) = served.filter(|it| it.generation >= head.generation().number) else {
@@ -121,8 +141,8 @@ impl<'a> Cell<'a> {
             return others.iter().find_map(|holder| trouble(holder));
         }
         let heirs = whole.iter().map(|it| **it).filter(|holder| !self.drained.contains(holder));
-        let mut next_owners = if owner == host { Vec::from_iter(heirs) } else { vec![owner] };
-        if owner == host
+        let mut next_owners = if hosts.contains(owner) { Vec::from_iter(heirs) } else { vec![owner] };
+        if hosts.contains(owner)
             && let Some(&first) = next_owners.first()
         {
             // A takeover needs the group's leader.

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use keelbox_chain::{Head, HostName, Owner, TenantName};
+use keelbox_chain::{Head, HostName, Owner, TenantLimits, TenantName};
 use keelbox_enclave::admin::{HostReport, TenantReport};
 use keelbox_ledger_client::{GroupStatus, HostBook, HostInfo};
 pub use keelbox_placement::Cell;
@@ -83,8 +83,12 @@ pub struct TenantStatus {
     /// The copies that a serving owner knows to be whole and current, its own included.
     pub copies: usize,
     pub wanted_copies: usize,
+    #[serde(skip_serializing_if = "TenantLimits::is_empty")]
+    pub limits: TenantLimits,
     /// Empty when all is well.
     pub reason: String,
+    /// The hosts whose bundles open it. `None` if any may, or the ledger has not said.
+    pub readers: Option<Vec<HostName>>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -340,7 +344,9 @@ fn status_of((owner, report): Claim) -> TenantStatus {
         anchor: served.map_or(0, |served| served.slot.0),
         copies: served.map_or(0, |served| 1 + served.whole_mirrors.len()),
         wanted_copies: served.map_or(0, |served| 1 + served.mirrors),
+        limits: TenantLimits::default(),
         reason: report.reason.clone().unwrap_or_default(),
+        readers: None,
     }
 }
 
@@ -350,6 +356,7 @@ pub(crate) fn judge<'a>(
     claims: &[Claim<'a>],
     owner_answered: bool,
 ) -> (TenantStatus, Option<&'a TenantReport>) {
+    let readers = keelbox_seal::Boxes::of(head.descriptor()).and_then(|boxes| boxes.readers());
     let (descriptor, generation) = (head.descriptor(), head.generation().number);
     let owner = &descriptor.owner;
     let is_current = |(_, report): &&Claim| {
@@ -360,7 +367,15 @@ pub(crate) fn judge<'a>(
         if status.state == State::Serving && descriptor.grants.is_suspended() {
             status.state = State::Suspended;
         }
-        return (TenantStatus { anchor: status.anchor.max(head.slot().0), ..status }, Some(claim.1));
+        return (
+            TenantStatus {
+                anchor: status.anchor.max(head.slot().0),
+                limits: descriptor.grants.limits,
+                readers,
+                ..status
+            },
+            Some(claim.1),
+        );
     }
     // Of a host and its clones, the one that the fence names speaks first, then one that is still trying.
     let of_owner = claims.iter().filter(|(claimant, _)| claimant.host == owner.host);
@@ -387,7 +402,9 @@ pub(crate) fn judge<'a>(
         anchor: head.slot().0,
         copies: 0,
         wanted_copies: 1 + descriptor.mirrors.len(),
+        limits: descriptor.grants.limits,
         reason: reason.unwrap_or_default(),
+        readers,
     };
     (status, report)
 }

@@ -1,9 +1,12 @@
-//! Changes to a tenant: new secrets, quotas and deletion.
+//! Changes to a tenant: new secrets, quotas, limits and deletion.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
-use keelbox_chain::{Head, HostName, TenantName};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use keelbox_chain::{Head, HostName, LimitsChange, TenantLimits, TenantName};
 use keelbox_enclave::admin::{Change, Order, Outcome};
+use keelbox_machine::level::Level;
 use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
@@ -12,6 +15,8 @@ use crate::{
     amend::overtaken,
     last_point::{Unarchived, Vigil},
 };
+
+const ORDERS_FOR_SECRETS_AT_ONCE: usize = 32;
 
 /// What a tenant's clients need.
 #[derive(Clone, Debug, Serialize)]
@@ -31,19 +36,30 @@ impl Admin {
     /// The secrets that these heads' fences seal.
     pub async fn credentials(&self, heads: &[Head]) -> Result<Vec<Credentials>> {
         self.require(Power::Operate)?;
-        let mut all = Vec::new();
-        for page in heads.chunks(PAGE_HEADS) {
-            let deadline = self.deadline();
-            let secrets = loop {
-                match self.order_near(&page[0], Order::Secrets(page.to_vec())).await {
-                    Ok(Outcome::Secrets(secrets)) if secrets.len() == page.len() => break secrets,
-                    Ok(_) => anyhow::bail!("a host gave a reply of the wrong kind"),
-                    Err(setback) => deadline.retry_after(setback).await?,
+        // Tenants with the same holders can share an order.
+        let holders = |at: &usize| BTreeSet::from_iter(heads[*at].descriptor().holders());
+        let mut sorted = Vec::from_iter(0..heads.len());
+        sorted.sort_by_cached_key(holders);
+        let shares = sorted.chunk_by(|a, b| holders(a) == holders(b)).flat_map(|it| it.chunks(PAGE_HEADS));
+        let orders = Vec::from_iter(shares.map(|places| self.secrets(heads, places)));
+        let told = stream::iter(orders).buffer_unordered(ORDERS_FOR_SECRETS_AT_ONCE).try_concat().await?;
+        let in_order = BTreeMap::from_iter(told).into_iter();
+        Ok(in_order.map(|(at, secret)| Credentials::new(&heads[at], secret)).collect())
+    }
+
+    /// Of the heads at these places, which have the same holders.
+    async fn secrets(&self, heads: &[Head], places: &[usize]) -> Result<Vec<(usize, Secret)>> {
+        let page = Vec::from_iter(places.iter().map(|at| heads[*at].clone()));
+        let deadline = self.deadline();
+        loop {
+            match self.order_near(&page[0], Order::Secrets(page.clone())).await {
+                Ok(Outcome::Secrets(secrets)) if secrets.len() == page.len() => {
+                    return Ok(places.iter().copied().zip(secrets).collect());
                 }
-            };
-            all.extend(page.iter().zip(secrets).map(|(head, secret)| Credentials::new(head, secret)));
+                Ok(_) => anyhow::bail!("a host gave a reply of the wrong kind"),
+                Err(setback) => deadline.retry_after(setback).await?,
+            }
         }
-        Ok(all)
     }
 
     /// Replaces the tenant's secret, which closes the connections that were made with the old one.
@@ -59,6 +75,16 @@ impl Admin {
         let step = self.amend(self.head(name).await?, Change::Quota { bytes }).await?;
         ensure!(step.after.descriptor().quota_bytes == bytes, overtaken(name));
         Ok(())
+    }
+
+    /// Returns all the tenant's limits, as the change has left them.
+    pub async fn set_limits(&self, name: &TenantName, change: LimitsChange) -> Result<TenantLimits> {
+        self.require(Power::Provision)?;
+        self.require_level(Level::NINE).await?;
+        let step = self.amend(self.head(name).await?, Change::Limits(change)).await?;
+        let limits = step.after.descriptor().grants.limits;
+        ensure!(change.applied_to(limits) == limits, overtaken(name));
+        Ok(limits)
     }
 
     /// Publishes the tombstone, and tells each holder to remove its copy. Returns the holders that could not

@@ -77,6 +77,22 @@ impl Fleet {
         Ok(try_join_all(have_answered.map(ask)).await?.into_iter().flatten().collect())
     }
 
+    /// The tenants of the hosts on file that answer, though the last survey missed them. A ledger that has just started
+    /// has heard no host yet.
+    pub async fn of_missed_hosts(&self, admin: &Admin) -> BTreeSet<Key> {
+        let answered = self.answered();
+        let ask = async |place: &Place| {
+            let mut host = Host::new(admin, place);
+            host.survey(|_| true).await.ok()?;
+            let alone = Self(BTreeMap::from([(place.clone(), host)]));
+            let mut keys = alone.unserved().await.unwrap_or_default();
+            keys.extend(alone.served().into_keys());
+            Some(keys)
+        };
+        let missed = admin.hosts_on_file().filter(|place| !answered.contains(&place.host));
+        join_all(missed.map(ask)).await.into_iter().flatten().flatten().collect()
+    }
+
     /// Tells each host the mark and age of its tenants' newest points, and of `more` than it has named. Those under no
     /// host are for all.
     pub async fn report(

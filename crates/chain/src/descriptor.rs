@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BootId, Digest, Grants, HostName, Label, Ordered, PublicKey, RunId, TenantName};
+use crate::{BootId, Digest, Grants, HostName, KeyId, Label, Ordered, PublicKey, RunId, TenantName};
 
 /// The enclave process that serves a tenant.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,6 +50,14 @@ pub struct Placement {
 }
 
 impl Descriptor {
+    /// The first byte of a `sealed_key` that has been changed. The newest key's id follows it.
+    pub const REKEYED: u8 = 4;
+
+    /// The key that its generation writes under. `None` stands for the tenant's first, which signs the chain for ever.
+    pub fn later_key(&self) -> Option<KeyId> {
+        self.sealed_key.strip_prefix(&[Self::REKEYED])?.first_chunk().copied().map(KeyId)
+    }
+
     /// Every host that keeps a copy: the owner, the mirrors, then the former holders.
     pub fn holders(&self) -> impl Iterator<Item = &HostName> {
         [&self.owner.host].into_iter().chain(&self.mirrors).chain(&self.former)
@@ -95,7 +103,7 @@ pub struct Fence {
 pub(crate) struct Annex {
     asked_by: Option<Label>,
     origin: Option<Origin>,
-    grants: Grants,
+    pub grants: Grants,
     #[serde(skip)]
     pub orders: Vec<Ordered>,
 }

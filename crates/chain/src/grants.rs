@@ -1,11 +1,11 @@
-//! Who may use a tenant besides the holder of its secret, and whether anybody may.
+//! Who may use a tenant besides the holder of its secret, whether anybody may, and how much.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Label, Lineage, Record};
+use crate::{Label, Lineage, Record, TenantLimits};
 
 /// So many, with the longest labels, leave a reinstatement room for all its ancestors.
 pub const MAX_CREDENTIALS: usize = 32;
@@ -16,6 +16,8 @@ pub struct Grants {
     pub suspended_since: Option<u64>,
     /// Oldest first.
     pub credentials: Vec<Credential>,
+    #[serde(skip)]
+    pub limits: TenantLimits,
 }
 
 /// One more secret of a tenant.

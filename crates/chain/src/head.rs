@@ -71,8 +71,7 @@ struct Unchecked {
 impl TryFrom<Unchecked> for Head {
     type Error = Invalid;
     fn try_from(Unchecked { fence, last }: Unchecked) -> Result<Self, Invalid> {
-        let head = Self { fence, last };
-        head.check_related().map(|()| head)
+        Self::join(fence, last)
     }
 }
 
@@ -92,6 +91,12 @@ impl Terms {
 }
 
 impl Head {
+    /// Fails unless `last` is of the generation that `fence` begins. Their signatures are not checked.
+    pub fn join(fence: Record, last: Record) -> Result<Self, Invalid> {
+        let head = Self { fence, last };
+        head.check_related().map(|()| head)
+    }
+
     /// The head of a new chain, if `record` is a creation, or reinstates a tenant that the ledger has lost altogether.
     /// Its signature is not checked.
     pub fn start(record: Record) -> Result<Self, Rejection> {

@@ -13,6 +13,11 @@ byte_id!(
     PublicKey, 32
 );
 
+byte_id!(
+    /// Names a key that a rekey has given a tenant. It is no secret.
+    KeyId, 8
+);
+
 /// Starts a signed backup digest. No record has this first byte, so neither can pass as the other.
 const BACKUP_PREFIX: &[u8] = b"\0keelbox backup v1";
 

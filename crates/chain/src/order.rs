@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Descriptor, FenceKind, HostName, Label, Record, Slot};
+use crate::{Descriptor, FenceKind, HostName, Label, Record, Slot, TenantLimits};
 
 /// So many, with the longest labels, take about 1 KiB of a fence.
 pub(crate) const KEPT_ORDERS: usize = 8;
@@ -38,6 +38,10 @@ pub enum Change {
     },
     /// It asked for what was already so, or the fence before it has expired.
     Other,
+    /// From level 9 on.
+    SetLimits(TenantLimits),
+    /// From level 9 on.
+    Rekey,
 }
 
 impl Ordered {
@@ -74,8 +78,10 @@ fn difference(old: &Descriptor, new: &Descriptor) -> Change {
     match (old.grants.is_suspended(), new.grants.is_suspended()) {
         (false, true) => Change::Suspend,
         (true, false) => Change::Resume,
+        _ if old.later_key() != new.later_key() => Change::Rekey,
         _ if old.sealed_secret != new.sealed_secret => Change::RotateSecret,
         _ if old.quota_bytes != new.quota_bytes => Change::SetQuota { bytes: new.quota_bytes },
+        _ if old.grants.limits != new.grants.limits => Change::SetLimits(new.grants.limits),
         _ if (&old.owner.host, &old.placement) != (&new.owner.host, &new.placement) => {
             Change::Move { to: new.owner.host.clone() }
         }

@@ -3,6 +3,7 @@
 //! Format 2 is format 1 with an [`Ancestry`] after the body. Format 3 adds when writes were given up. Format 4 is a fence's
 //! level, and then the fence in one of the other formats. Format 5 is format 3 with a [`Departure`].
 //! Format 6 is a fence's [`Annex`], and then the fence in format 1, 2, 3 or 5. Format 7 is format 6 with the last orders after the annex.
+//! Format 8 is format 7, whose orders may then be none, with the tenant's limits after them.
 //! A record has the lowest format that holds it.
 
 use std::{fmt, hash::Hash, sync::Arc};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     BootId, Descriptor, Digest, Era, Fence, FenceKind, Generation, Label, Ordered, PublicKey, SigningKey,
-    Slot, Span, TenantId, Version, descriptor::Annex, key::SIGNATURE_BYTES, order::KEPT_ORDERS,
+    Slot, Span, TenantId, TenantLimits, Version, descriptor::Annex, key::SIGNATURE_BYTES, order::KEPT_ORDERS,
 };
 
 pub(crate) const PLAIN: u8 = 1;
@@ -23,6 +24,7 @@ const WITH_LEVEL: u8 = 4;
 const WITH_DEPARTURE: u8 = 5;
 const WITH_ANNEX: u8 = 6;
 const WITH_ORDERS: u8 = 7;
+const WITH_LIMITS: u8 = 8;
 pub const MAX_RECORD_BYTES: usize = 16 << 10;
 /// Room for any anchor, so that signing one allocates once.
 const ANCHOR_BYTES: usize = 224;
@@ -394,6 +396,9 @@ fn split_level(record: &[u8]) -> Option<(Level, &[u8])> {
 
 fn join_annex(annex: Option<Annex>, rest: &[u8]) -> Vec<u8> {
     let annex = annex.map(|annex| match annex.orders.is_empty() {
+        _ if !annex.grants.limits.is_empty() => {
+            postcard::to_stdvec(&(WITH_LIMITS, &annex, &annex.orders, &annex.grants.limits))
+        }
         true => postcard::to_stdvec(&(WITH_ANNEX, &annex)),
         false => postcard::to_stdvec(&(WITH_ORDERS, &annex, &annex.orders)),
     });
@@ -411,6 +416,12 @@ fn split_annex(message: &[u8]) -> Option<(Option<Annex>, &[u8])> {
                 postcard::take_from_bytes::<(Annex, Vec<Ordered>)>(rest).ok()?;
             annex.orders = orders;
             (1..=KEPT_ORDERS).contains(&annex.orders.len()).then_some((Some(annex), rest))
+        }
+        [WITH_LIMITS, rest @ ..] => {
+            let ((mut annex, orders, limits), rest) =
+                postcard::take_from_bytes::<(Annex, Vec<Ordered>, TenantLimits)>(rest).ok()?;
+            (annex.orders, annex.grants.limits) = (orders, limits);
+            (annex.orders.len() <= KEPT_ORDERS && !limits.is_empty()).then_some((Some(annex), rest))
         }
         message => Some((None, message)),
     }

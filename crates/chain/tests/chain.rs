@@ -4,7 +4,7 @@ use bytes::Bytes;
 use keelbox_chain::{
     Credential, Descriptor, Digest, Era, FenceKind, Grants, Head, Invalid, Lineage, MAX_CREDENTIALS,
     MAX_NAME_BYTES, Origin, Owner, Record, Rejection, RunId, SegmentId, SigningKey, Slot, TenantId,
-    TenantName, Terms, Version,
+    TenantLimits, TenantName, Terms, Version,
 };
 use keelbox_machine::level::Level;
 
@@ -116,7 +116,7 @@ fn a_chain_keeps_its_name_and_key_and_ends_at_a_tombstone() {
 #[test]
 fn other_formats_and_trailing_bytes_are_refused() {
     let bytes = created().fence.bytes().to_vec();
-    assert_eq!(Record::parse([&[8], &bytes[1..]].concat().into()), Err(Invalid::Format(8)));
+    assert_eq!(Record::parse([&[99], &bytes[1..]].concat().into()), Err(Invalid::Format(99)));
     assert_eq!(Record::parse([&[2], &bytes[1..]].concat().into()), Err(Invalid::Malformed));
     let boot = fence(&created(), FenceKind::Boot, 0).bytes().to_vec();
     assert_eq!(Record::parse([&[1], &boot[1..]].concat().into()), Err(Invalid::Malformed));
@@ -318,8 +318,10 @@ fn grants_and_the_origin_are_passed_on_and_who_asked_is_not() {
         since: 2,
         sealed_secret: label.into(),
     });
-    let changed =
-        Descriptor { grants: Grants { suspended_since: Some(2), credentials: credentials.into() }, ..first };
+    let changed = Descriptor {
+        grants: Grants { suspended_since: Some(2), credentials: credentials.into(), ..Grants::default() },
+        ..first
+    };
     let change = made.next_fence(FenceKind::Boot, changed.clone(), [1; 16], &key());
     let head = then(made.clone(), change.on_behalf_of("billing".parse().unwrap(), &key()));
     let boot = head.next_fence(FenceKind::Boot, head.descriptor().clone(), [2; 16], &key());
@@ -344,7 +346,10 @@ fn a_reinstatement_has_room_for_the_most_credentials() {
     let label = "x".repeat(MAX_NAME_BYTES).parse().unwrap();
     let credential =
         Credential { label, is_read_only: true, since: u64::MAX, sealed_secret: vec![0; 128].into() };
-    let grants = Grants { suspended_since: None, credentials: vec![credential; MAX_CREDENTIALS] };
+    let most = Some(std::num::NonZero::<u64>::MAX);
+    let limits =
+        TenantLimits { requests_per_second: most, traffic_bytes_per_second: most, connections: most };
+    let grants = Grants { suspended_since: None, credentials: vec![credential; MAX_CREDENTIALS], limits };
     let (mut head, mut records) = (created(), vec![created().fence]);
     for _ in 0..200 {
         head = grown(&head, "a1");
@@ -372,4 +377,32 @@ fn a_fence_repeats_the_last_eight_orders() {
     assert_eq!(stored, std::slice::from_ref(&head.fence), "{}", hex::encode(head.fence.bytes()));
     let changes = stored[0].orders().iter().map(|it| it.change.clone());
     assert!(changes.eq((3..=10).map(|bytes| keelbox_chain::Change::SetQuota { bytes })));
+}
+
+/// A creation with limits, a boot that nobody ordered, and an order that lifts them.
+#[test]
+fn limits_are_passed_on_until_an_order_lifts_them() {
+    let limits = TenantLimits {
+        requests_per_second: 1000.try_into().ok(),
+        traffic_bytes_per_second: None,
+        connections: 20.try_into().ok(),
+    };
+    let limited = Descriptor { grants: Grants { limits, ..Grants::default() }, ..descriptor() };
+    let creation = Record::create(TenantId([3; 16]), limited, [4; 16], &key()).at_level(Level(9), &key());
+    let made = Head::start(creation).unwrap();
+    let boot = made.next_fence(FenceKind::Boot, made.descriptor().clone(), [1; 16], &key());
+    let booted = then(made.clone(), boot.clone());
+    let lifting = booted.next_fence(FenceKind::Boot, descriptor(), [2; 16], &key());
+    let lifting = lifting.on_behalf_of("billing".parse().unwrap(), &key()).with_orders(Some(&boot), &key());
+
+    let records = [made.fence.clone(), boot, lifting];
+    let text = Vec::from_iter(records.iter().map(|it| hex::encode(it.bytes()))).join("\n");
+    let stored = golden(include_str!("golden/v8.hex"));
+    assert_eq!(stored, records, "{text}");
+    let kept = stored.iter().map(|it| it.fence().unwrap().descriptor.grants.limits);
+    assert!(kept.eq([limits, limits, TenantLimits::default()]));
+    assert_eq!(stored[2].orders()[0].change, keelbox_chain::Change::SetLimits(TenantLimits::default()));
+
+    let no_limits = [&[8, 0, 0, 0, 0, 0, 0, 0, 0], &created().fence.bytes()[..]].concat();
+    assert_eq!(Record::parse(no_limits.into()), Err(Invalid::Malformed));
 }

@@ -231,6 +231,10 @@ impl Gate {
         }
     }
 
+    pub(crate) fn durable(&self) -> u64 {
+        self.durable
+    }
+
     /// The newest operation that confirmed ownership.
     pub fn confirmation(&self) -> Operation {
         self.confirmed

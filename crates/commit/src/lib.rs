@@ -1,9 +1,12 @@
 //! The rules of the write path, as plain state machines with no I/O and no clock.
 //!
 //! ```text
-//! sealed -> Pipeline: sign and send its anchor, and take the ledger's verdict -\
-//!       \-> Tally: two holders have the whole version -> Durable --------------+-> Gate -> Published -> the reply leaves
+//! written -> sealed -> its anchor is sent, and the ledger gives its verdict ------\
+//!                  \-> Tally: two holders have the whole version -> Durable ----+-> Published -> the reply leaves
 //! ```
+//!
+//! One [`Pipeline`] follows all of a generation's commits along that way, and [`Shared`] is its one lock. A [`Tick`] sets a
+//! committer's pace, and the [`Balance`] says how many committers there are.
 //!
 //! A small commit takes both ways at once, and rides with its anchor. Any other is durable before its anchor leaves.
 //!
@@ -24,20 +27,30 @@
 //! keelbox_commit::Gate::new(0).begin_anchor(keelbox_commit::Durable(1));
 //! ```
 //!
-//! Only a [`Gate`] makes a [`Published`], once it has both the verdict and a `Durable`, and a reply needs one:
+//! Only a pipeline's [`Gate`] makes a [`Published`], once it has both the verdict and a `Durable`, and a reply needs one:
 //!
 //! ```compile_fail,E0423
 //! let proof = keelbox_commit::Published(());
 //! ```
 
+mod balance;
 mod gate;
 mod pipeline;
 mod ranges;
+mod shared;
+mod signal;
+mod sync;
 mod tally;
 mod tick;
 
+pub use balance::{Balance, MAX_COMMITTERS, REVIEW, Shed};
 pub use gate::{Arrival, Gate, Operation, Outcome, Published, Ticket};
-pub use pipeline::{Commit, Failure, Outgoing, Pipeline, Ride, Signed, Signer, Stage, Verdict};
+pub use pipeline::{
+    AfterTurn, Answer, Commit, Failure, Leave, Memory, Next, Outgoing, Pipeline, Refusal, Released, Reply,
+    Ride, Signed, Signer, Stage, Turn, Verdict,
+};
 pub use ranges::Ranges;
+pub use shared::{Denial, Running, Shared};
+pub use signal::{News, Signal, SignalId, Signals};
 pub use tally::{Durable, Quorum, Tally};
 pub use tick::{Batch, Tick};

@@ -47,7 +47,7 @@ const SMALL_RIDER_BYTES: usize = 4 << 10;
 const CARGO_SMOOTHING: usize = 256;
 
 /// The commits that were sent to the holders together.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Batch(u64);
 
 struct Undurable {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use keelbox_chain::{Grants, Head, TenantId};
 use keelbox_machine::planted::{self, Bug};
-use keelbox_seal::{FleetKey, Secret};
+use keelbox_seal::{Keyring, Secret};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
@@ -43,7 +43,7 @@ impl Access {
     /// Takes over the passes of `earlier` that `head` still grants.
     pub fn of(
         head: &Head,
-        keys: &FleetKey,
+        keys: &Keyring,
         earlier: Option<&Arc<Self>>,
     ) -> Result<Arc<Self>, keelbox_seal::Error> {
         let (tenant, descriptor) = (head.tenant(), head.descriptor());

@@ -7,8 +7,10 @@ use std::{
 };
 
 use futures::future::{OptionFuture, join};
-use keelbox_chain::{Head, Record, TenantId};
+use keelbox_chain::{Descriptor, Head, Record, TenantId};
+use keelbox_commit::News;
 use keelbox_ledger_client::Verdict;
+use keelbox_machine::planted::{self, Bug};
 use keelbox_mirror::HealError;
 use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, MismatchKind, Opened, Want};
 use keelbox_seal::TenantKey;
@@ -20,7 +22,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Error,
+    Error, FenceCount,
     access::Access,
     cargo::Cargo,
     chores::{contained, in_turn},
@@ -28,6 +30,7 @@ use crate::{
     phase::{Entry, Phase},
     replies::Replies,
     serving::Serving,
+    unsealable,
 };
 
 /// A region that takes longer than this to open gives its place in the queue to the next.
@@ -82,14 +85,44 @@ pub(crate) struct Boot<'a> {
     pub yields: bool,
     /// This process has itself made the version durable, so the ledger has none of it that the holders lack.
     pub is_durable: bool,
+    /// With its fence. One that was made elsewhere counts as the oldest, since it may have been published long ago.
+    pub fence_count: FenceCount,
     first_sync: Option<FirstSync>,
 }
 
 impl<'a> Boot<'a> {
     pub fn new(entry: &'a Entry, head: &Head) -> Result<Self, BootError> {
-        let key = entry.env.keys.key_of(head).map_err(unsealable)?;
+        let key = entry.env.mirrors.key_of(head).map_err(unsealable)?;
         let folder = entry.env.store.folder(&entry.name, head.tenant(), &key);
-        Ok(Self { entry, key, folder, yields: false, is_durable: false, first_sync: None })
+        Ok(Self {
+            entry,
+            key,
+            folder,
+            yields: false,
+            is_durable: false,
+            fence_count: FenceCount::default(),
+            first_sync: None,
+        })
+    }
+
+    /// Has the generation write under the key of `descriptor`, which is that of its fence.
+    pub fn write_under(&mut self, descriptor: &Descriptor) -> Result<(), BootError> {
+        if descriptor.later_key() != self.key.newest_id() {
+            let (env, tenant) = (&self.entry.env, self.folder.id());
+            self.key = env.keys.key_in(tenant, descriptor).map_err(unsealable)?;
+            self.folder = env.store.folder(&self.entry.name, tenant, &self.key);
+        }
+        Ok(())
+    }
+
+    /// Before the generation of `head` begins. A forced ledger may lack its fence, and a commit without its key passes for a torn one.
+    pub async fn save_key(&self, head: &Head) -> Result<(), BootError> {
+        let env = &self.entry.env;
+        Ok(env
+            .mirrors
+            .save_key(head)
+            .await
+            .map_err(|error| env.disk_error(&self.entry.name, error.into()))?)
     }
 
     /// Opens the version that `head` names. With `fully`, it reads every live block too.
@@ -231,16 +264,24 @@ impl<'a> Boot<'a> {
     ) -> Result<Serving, BootError> {
         let env = &self.entry.env;
         let (tenant, generation, descriptor) = (head.tenant(), head.generation(), head.descriptor());
+        assert_eq!(
+            self.key.newest_id(),
+            descriptor.later_key(),
+            "a generation writes under its own fence's key"
+        );
         let access = Access::of(&head, &env.keys, access).map_err(unsealable)?;
         let first_needs = opened.needs();
         let signal = env.signals.issue();
         let on_durable = signal.clone();
         let shipper = env
             .mirrors
-            .ship(&head, self.folder.files(), first_needs.clone(), move || on_durable.note_durable());
+            .ship(&head, self.folder.files(), first_needs.clone(), move || on_durable.tell(News::Durable));
         let group = env.layout.group_of(&self.entry.name);
+        // With the fence's, the pipeline would stop the planted bug before any client could see it.
+        let version = if planted::is_on(Bug::RollTailForward) { opened.version() } else { head.version() };
         let region = opened.begin(generation.number, descriptor.quota_bytes);
         region.note_undoing(head.undone_at());
+        region.open_docket(head.era(), crate::session::docket_payer(env, &self.entry.name));
         Ok(Serving {
             env: env.clone(),
             group,
@@ -250,16 +291,19 @@ impl<'a> Boot<'a> {
             access,
             region,
             folder: self.folder,
+            key_for_log: env.keys.seal_for_log(&env.machine, &head, &self.key),
             has_mirrors: !descriptor.mirrors.is_empty(),
             mirrored: shipper.progress(),
             shipper,
             replies: Arc::new(Replies::new(
-                head.version().number,
+                &head,
+                version.number,
                 env.ledger.heard_time(group).clone(),
                 signal.clone(),
             )),
             head: Mutex::new(head),
             turns: Arc::default(),
+            desk: Default::default(),
             signal,
             published: Notify::new(),
             written: Notify::new(),
@@ -267,6 +311,7 @@ impl<'a> Boot<'a> {
             retired: CancellationToken::new(),
             answering: Mutex::default(),
             began: Instant::now(),
+            fence_count: self.fence_count,
             first_needs,
             overloaded: false.into(),
             is_ending: false.into(),
@@ -294,8 +339,4 @@ fn find_gaps(folder: &Folder, needs: &[Extent], version: u64) -> Result<Option<M
         found: None,
         wants,
     }))
-}
-
-fn unsealable(error: keelbox_seal::Error) -> BootError {
-    BootError::Failed(Error::Refused(format!("the tenant's sealed keys do not open: {error}")))
 }

@@ -19,10 +19,10 @@ impl Env {
     ///
     /// If the chain has moved on from `head`, the holders have the rest of its commits.
     pub async fn cargo(&self, head: &Head) -> Result<Cargo, Error> {
-        let read = timeout(self.limits.boot_wait, self.ledger.head_with_cargo(&head.descriptor().name));
-        let read = read.await.map_err(|_| ledger_out_of_reach())?;
-        let parcels = read.iter().filter(|(now, _)| now.tenant() == head.tenant()).flat_map(|(_, it)| it);
-        let chunks = Vec::from_iter(parcels.filter_map(|parcel| unpack_cargo(parcel)).flatten());
+        let read =
+            timeout(self.limits.boot_wait, self.ledger.cargo_of(&head.descriptor().name, head.tenant()));
+        let parcels = read.await.map_err(|_| ledger_out_of_reach())?;
+        let chunks = Vec::from_iter(parcels.iter().filter_map(|parcel| unpack_cargo(parcel)).flatten());
         // A restore or a reinstatement inherits the cargo of another version, which may lie earlier in the same segment.
         let Version { segment, offset, .. } = head.version();
         let has_its_commit =

@@ -102,6 +102,11 @@ impl Collector for Census {
                 "The longest that a copy on this host has gone without a whole pass of the scrub.",
                 log.store().scrub_age().as_secs_f64(),
             ),
+            (
+                "disk_background_depth",
+                "How many steps of chores, refills and the scrub the disk's budget allows at once.",
+                log.store().budget().background_depth(),
+            ),
             ("bad_block_reads", "Reads that met a bad block.", keelbox_store::bad_block_reads() as f64),
         ];
         for (name, help, value) in gauges {

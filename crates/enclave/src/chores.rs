@@ -1,10 +1,12 @@
 //! A generation's background work: checkpoints, cleaning, and removing what anchors have left behind.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use keelbox_chain::{Head, SegmentId};
+use keelbox_machine::Backoff;
 use keelbox_region::{Chore, Error as RegionError};
 use keelbox_shares::contain;
+use keelbox_store::{Turn, Work};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::serving::Serving;
@@ -101,10 +103,11 @@ async fn perform(serving: &Arc<Serving>, mut chore: Box<Chore>) -> Result<(), Re
     let env = &serving.env;
     let mut syncing = None;
     loop {
-        let turn = env.chores.acquire().await;
+        let turns = (turn_at_the_disk(serving).await, env.chores.acquire().await);
         let step;
         (step, chore) =
-            in_turn(turn, STEP_TURN, env.machine.blocking(move || (contained(|| chore.step()), chore))).await;
+            in_turn(turns, STEP_TURN, env.machine.blocking(move || (contained(|| chore.step()), chore)))
+                .await;
         let step = step?;
         let wrote = !step.chunks.is_empty();
         serving.shipper.bulk(step.chunks).await;
@@ -136,6 +139,18 @@ async fn perform(serving: &Arc<Serving>, mut chore: Box<Chore>) -> Result<(), Re
     })
 }
 
+/// A chore that writers will soon wait for, or that keeps the disk from filling, does not wait for the budget.
+async fn turn_at_the_disk(serving: &Serving) -> Option<Turn> {
+    let (mut turn, mut looks) =
+        (pin!(serving.env.store.budget().turn(Work::Chore)), Backoff::new(LOOK_GAP, WAITING_GAP));
+    while !serving.region.is_pressed() {
+        if let Ok(turn) = timeout(looks.pause(), &mut turn).await {
+            return Some(turn);
+        }
+    }
+    None
+}
+
 /// A panic in a region's background work ends that generation, as a failed disk would, and not the process.
 pub(crate) fn contained<T>(work: impl FnOnce() -> Result<T, RegionError>) -> Result<T, RegionError> {
     contain(work).unwrap_or_else(|panicked| Err(RegionError::Io(panicked.to_string())))
@@ -143,7 +158,7 @@ pub(crate) fn contained<T>(work: impl FnOnce() -> Result<T, RegionError>) -> Res
 
 /// Awaits `job`, holding `turn` for no longer than `limit`, so that a hung region delays only itself.
 pub(crate) async fn in_turn<T>(turn: impl Send, limit: Duration, job: impl Future<Output = T>) -> T {
-    let mut job = std::pin::pin!(job);
+    let mut job = pin!(job);
     if let Ok(done) = timeout(limit, &mut job).await {
         return done;
     }

@@ -24,6 +24,8 @@ impl Enclave {
         F: Future<Output = ()> + Send + 'static,
     {
         let (shares, mut tunnels) = (&self.env.shares, self.relayed(protocol));
+        let (listener, clients) = (self.env.succession.share(listener), self.env.succession.clients.clone());
+        let handler = move |stream, client, relayer| clients.track_future(handler(stream, client, relayer));
         let serve = handler.clone();
         let accepting = shares.accept(listener, tls, move |stream, client| serve(stream, client, None));
         // A refused connection sends a client, or its balancer, to another host sooner than any error would.

@@ -29,11 +29,15 @@ pub enum Condition {
     DiskFull,
     /// Its disk fails or hangs whatever is asked of it.
     DiskFailing,
+    /// Level 9. An earlier process has seen heads that this one cannot read.
+    UnreadHeads,
+    /// Level 9. It waits far longer for a processor than its neighbours do.
+    Starved,
 }
 
 impl Condition {
     /// Every value of [`kind`](Self::kind).
-    pub const KINDS: [&str; 10] = [
+    pub const KINDS: [&str; 12] = [
         "cut-off-from-hosts",
         "cut-off-from-ledger",
         "slow-disk",
@@ -44,6 +48,8 @@ impl Condition {
         "takes-no-writes",
         "disk-full",
         "disk-failing",
+        "unread-heads",
+        "starved",
     ];
 
     /// Its name in metrics and JSON.
@@ -59,6 +65,8 @@ impl Condition {
             Self::TakesNoWrites => 7,
             Self::DiskFull => 8,
             Self::DiskFailing => 9,
+            Self::UnreadHeads => 10,
+            Self::Starved => 11,
         }]
     }
 }
@@ -71,7 +79,9 @@ impl fmt::Display for Condition {
             Self::TakesNoWrites => f.write_str("too few copies to take writes"),
             Self::DiskFull => f.write_str("disk full"),
             Self::DiskFailing => f.write_str("disk failing"),
+            Self::UnreadHeads => f.write_str("unable to read its file `heads.unread`"),
             Self::SlowDisk => f.write_str("slow disk"),
+            Self::Starved => f.write_str("short of processor time"),
             Self::Cloned => f.write_str("cloned"),
             Self::Misses { host } => write!(f, "not hearing {host}"),
             Self::LedgerWentBack => f.write_str(crate::LEDGER_WENT_BACK),

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use keelbox_seal::Bundle;
+use tokio_util::sync::CancellationToken;
 
 /// Memory besides the cache.
 const DEFAULT_WORKING_BYTES: u64 = 768 << 20;
@@ -48,6 +49,8 @@ pub struct Config {
     pub zone: Option<String>,
     /// Reads every live block before serving a tenant.
     pub verify_full: bool,
+    /// Set if an earlier process of this host still serves on the same ports and disk. Cancelled once that has ended.
+    pub predecessor: Option<CancellationToken>,
     pub region: keelbox_region::Config,
     pub limits: Limits,
 }
@@ -63,6 +66,7 @@ impl Config {
             via: BTreeMap::new(),
             zone: None,
             verify_full: false,
+            predecessor: None,
             region: keelbox_region::Config::default(),
             limits: Limits::default(),
         }
@@ -127,6 +131,8 @@ pub struct Limits {
     pub scrub_period: Duration,
     /// The most of the disk's time that the scrub takes: above 0, and at most 1.
     pub scrub_share: f64,
+    /// For a simulator, in which work takes no time: for how long each commit counts as keeping its committer busy.
+    pub commit_time: Option<Duration>,
 }
 
 impl Default for Limits {
@@ -148,6 +154,7 @@ impl Default for Limits {
             presence_interval: Duration::from_secs(10),
             scrub_period: Duration::from_secs(45 * 60),
             scrub_share: keelbox_store::Scrub::DEFAULT_SHARE,
+            commit_time: None,
         }
     }
 }

@@ -9,11 +9,16 @@ use std::{
 };
 
 use keelbox_chain::{
-    Descriptor, Digest, FenceKind, Head, HostName, Label, Origin, Record, TenantId, TenantName, Version,
+    Descriptor, Digest, FenceKind, Grants, Head, HostName, Label, Origin, Record, TenantId, TenantLimits,
+    TenantName, Version,
 };
+use keelbox_machine::level::Level;
 use keelbox_region::{Error as RegionError, Extent, Folder, Hold};
-use keelbox_seal::{Secret, TenantKey};
-use tokio::{sync::oneshot, time::Instant};
+use keelbox_seal::{NewKeys, Secret};
+use tokio::{
+    sync::{OwnedRwLockWriteGuard, oneshot},
+    time::Instant,
+};
 
 use crate::{
     Enclave, Error, Tenant,
@@ -27,12 +32,16 @@ use crate::{
 const SEALING: Duration = Duration::from_millis(1);
 /// A tenant whose writes are held up is copied as it is after this.
 const SETTLING: Duration = Duration::from_secs(1);
+/// How long a tenant's uploads get to finish before it is handed over. Its new ones wait meanwhile.
+const LAST_UPLOADS: Duration = Duration::from_secs(1);
 
 /// A drained tenant, waiting for another host to take it. Dropping this resumes it, if it is still ours.
 pub struct Released {
     /// The end of the chain, which no anchor of this enclave moves while this is held.
     pub head: Head,
     outcome: oneshot::Sender<Head>,
+    /// New uploads keep their bodies unread, and so can follow the tenant.
+    _no_uploads: Option<OwnedRwLockWriteGuard<()>>,
 }
 
 impl Released {
@@ -127,29 +136,33 @@ impl Enclave {
         if let Some(tombstone) = last.as_ref().filter(|head| head.is_deleted()) {
             self.env.ledger.unbar(tombstone).await.map_err(Error::try_again)?;
         }
-        let creation = self.new_tenant(name, secret, quota_bytes, mirrors, None, None);
+        let creation = self
+            .new_tenant(name, secret, (quota_bytes, TenantLimits::default()), mirrors, None, None)
+            .await?;
         self.publish_after(last.map(|head| head.tenant()), name, creation).await
     }
 
     /// A creation that has yet to be published. `mark` is [its request's](crate::admin::RequestId::mark).
-    pub fn new_tenant(
+    pub async fn new_tenant(
         &self,
         name: &TenantName,
         secret: &Secret,
-        quota_bytes: u64,
+        (quota_bytes, limits): (u64, TenantLimits),
         mirrors: Vec<HostName>,
         asked_by: Option<&Label>,
         mark: Option<Digest>,
-    ) -> Record {
+    ) -> Result<Record, Error> {
         let (machine, keys) = (&self.env.machine, &self.env.keys);
         let heard = self.env.ledger.heard_time(self.env.ledger.group_of(name)).get();
-        let (id, key) = (TenantId::dated(machine.random(), heard.as_millis()), TenantKey::generate(machine));
+        let id = TenantId::dated(machine.random(), heard.as_millis());
+        // Not the level in force, which a host can hold down by never marking its disk.
+        let may_box = machine.levels.standing().needed() >= Level::NINE;
+        let NewKeys { key, sealed_key, sealed_secret } = keys.new_tenant(machine, id, name, secret, may_box);
         let signing = key.signing_key();
-        let sealed_secret = keys.seal_secret(machine, id, secret);
         let origin = mark.map(|request| Origin { request, first_secret: Digest::of(&sealed_secret) });
-        let descriptor = Descriptor {
+        let mut descriptor = Descriptor {
             name: name.clone(),
-            sealed_key: keys.seal_key(machine, id, &key),
+            sealed_key,
             sealed_secret,
             public_key: signing.public_key(),
             quota_bytes,
@@ -157,10 +170,16 @@ impl Enclave {
             mirrors,
             former: Vec::new(),
             placement: Default::default(),
-            grants: Default::default(),
+            grants: Grants { limits, ..Grants::default() },
             origin,
         };
-        self.env.stamped(Record::create(id, descriptor, machine.random(), &signing), None, asked_by, &signing)
+        self.env.box_for_first_holders((id, &key), &mut descriptor).await?;
+        Ok(self.env.stamped(
+            Record::create(id, descriptor, machine.random(), &signing),
+            None,
+            asked_by,
+            &signing,
+        ))
     }
 
     /// [`publish`](Self::publish) for a creation, which lands only if `after` is still the last tenant to have had the name.
@@ -246,11 +265,15 @@ impl Enclave {
         Ok(())
     }
 
-    /// As the owner: drains, so that another host's fence finds a gap in the chain.
+    /// As the owner: drains, so that another host's fence finds a gap in the chain. Short uploads end first, unless this host
+    /// is stopping and so has no time for them.
     pub async fn release(&self, name: &TenantName) -> Result<Released, Error> {
+        let patience = if self.env.leaving.is_cancelled() { Duration::ZERO } else { LAST_UPLOADS };
+        let uploads = self.entry(name).0.uploads.clone();
+        let _no_uploads = tokio::time::timeout(patience, uploads.write_owned()).await.ok();
         let (tell, outcome) = oneshot::channel();
         let head = self.ask(name, |answer| Order::Release { answer, outcome }).await?;
-        Ok(Released { head, outcome: tell })
+        Ok(Released { head, outcome: tell, _no_uploads })
     }
 
     /// Holds on to a version that has every write acknowledged before this call.

@@ -18,7 +18,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Config, Tenant,
+    Config, Succession, Tenant,
     committer::Committer,
     config::memory_for_copies,
     env::{EVENT_QUEUE_EVENTS, Env},
@@ -59,7 +59,7 @@ impl Enclave {
         extend: impl FnOnce(&Self, &mut Services, &mut Registry) -> T,
     ) -> io::Result<(Self, T)> {
         let Config { bundle, limits, .. } = config;
-        let keys = bundle.fleet_key.ok_or_else(|| io::Error::other("the bundle is not an enclave's"))?;
+        let keys = bundle.keyring().ok_or_else(|| io::Error::other("the bundle is not an enclave's"))?;
         let listener = machine.net.listen(&config.peers).await.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.peers))
         })?;
@@ -73,17 +73,18 @@ impl Enclave {
                 "the address to advertise is over {MAX_ADDRESS_BYTES} bytes"
             )));
         }
+        let succession = Succession::new(listener.address(), config.predecessor.is_some());
         let node = Node::new(machine.clone(), &bundle.identity, config.via)?;
         let link = ClientConfig { presence: Some(me.clone()) };
         let ledger = Client::start(machine.clone(), node.clone(), bundle.ledger.clone(), link);
         let store = Store::new(machine.clone(), &config.disk, config.region);
         check_space(&machine, &store).await;
-        tokio::spawn(watch_space(machine.clone(), store.clone()));
-        tokio::spawn(store.files().check_up());
-        tokio::spawn(store.files().note_quiet_folders());
-        tokio::spawn(store.files().resume_scrub(limits.scrub_share).await);
+        succession.spawn(watch_space(machine.clone(), store.clone()));
+        succession.spawn(store.files().check_up());
+        succession.spawn(store.files().note_quiet_folders());
+        succession.spawn(store.files().resume_scrub(limits.scrub_share).await);
         let log = Log::new(store.files(), keys.clone(), me.run);
-        tokio::spawn(keelbox_machine::in_crew(log.clone().run()));
+        succession.spawn(keelbox_machine::in_crew(log.clone().run()));
         let mirrors = Mirrors::new(
             machine.clone(),
             node.clone(),
@@ -98,15 +99,18 @@ impl Enclave {
         let stopping = CancellationToken::new();
         let env = Arc::new(Env {
             metrics: Metrics::register(registry),
+            fronts: crate::Fronts::register(registry),
             shares: keelbox_shares::Shares::new(machine.clone(), limits.client_memory_bytes),
             boots: Semaphore::new(limits.boots_at_once),
             starts: Semaphore::new(limits.starts_at_once),
             begun: Mutex::default(),
+            fences_made: 0.into(),
             chores: Semaphore::new(limits.chores_at_once),
             signals: Arc::default(),
             leaving: stopping.child_token(),
             lost_to_clone: watch::Sender::new(()),
             stopping,
+            succession,
             conditions: Mutex::default(),
             pulse: Default::default(),
             reports: Default::default(),
@@ -142,9 +146,9 @@ impl Enclave {
         };
         let store = env.store.clone();
         env.shares.count_backlog(move || store.backlog_bytes() as usize);
-        if env.limits.is_capped {
-            tokio::spawn(make_room_for_copies(env.clone()));
-        }
+        tokio::spawn(make_room(env.clone()));
+        env.succession.spawn(env.usage.clone().keep_saving());
+        tokio::spawn(crate::keys::review_loans(env.clone()));
         crate::census::register(&enclave, registry);
 
         let mut services = Services::new();
@@ -153,8 +157,11 @@ impl Enclave {
         crate::clones::register(&enclave, &mut services);
         crate::rewind::start(&enclave, &mut services);
         let extension = extend(&enclave, &mut services, registry);
-        tokio::spawn(env.node.serve(listener, services));
-        tokio::spawn(enclave.clone().sweep());
+        crate::succession::register(&enclave, &mut services);
+        tokio::spawn(env.node.serve(env.succession.share(listener), services));
+        config.predecessor.into_iter().for_each(|gone| enclave.succeed(gone));
+        env.succession.spawn(enclave.clone().sweep());
+        env.succession.spawn(crate::rekey::take_keys_back(enclave.clone()));
         Ok((enclave, extension))
     }
 
@@ -201,8 +208,12 @@ impl Enclave {
         if !self.env.stopping.is_cancelled() {
             self.stop_serving().await;
         }
-        self.env.usage.save().await;
+        self.leave_the_disk().await;
+    }
+
+    pub(crate) async fn leave_the_disk(&self) {
         self.env.mirrors.stop();
+        self.env.usage.save().await;
         // What a hung disk keeps from the folders is in the log, which the next start replays.
         let saved = futures::future::join(self.env.log.empty(), self.env.mirrors.save_seen());
         let _ = timeout(self.env.limits.stall, saved).await;
@@ -226,7 +237,7 @@ impl Enclave {
     pub fn take_up(&self, head: Head) {
         self.env.mirrors.hold(&head);
         let descriptor = head.descriptor();
-        if descriptor.owner.host == self.env.me.host && !head.is_deleted() {
+        if self.env.answers_for(&descriptor.owner) && !head.is_deleted() {
             self.entry(&descriptor.name).adopt(head.clone());
         } else if let Some(tenant) = self.known(&descriptor.name) {
             tenant.order(Order::Notice(head.clone()));
@@ -234,12 +245,13 @@ impl Enclave {
     }
 }
 
-/// The cache yields first and the tenants' pool last, since that alone turns requests away.
-async fn make_room_for_copies(env: Arc<Env>) {
-    let mut given_bytes = 0;
+/// Leaves memory for the copies, and for the host's other processes. The cache yields first and the tenants' pool last, since that alone turns requests away.
+async fn make_room(env: Arc<Env>) {
+    let (mut given_bytes, mut others_bytes) = (0, env.succession.others_bytes.subscribe());
     loop {
-        sleep(COPIES_INTERVAL).await;
-        let bytes = memory_for_copies(env.mirrors.held_count());
+        let _ = timeout(COPIES_INTERVAL, others_bytes.changed()).await;
+        let copies = if env.limits.is_capped { env.mirrors.held_count() } else { 0 };
+        let bytes = memory_for_copies(copies) + *others_bytes.borrow();
         if std::mem::replace(&mut given_bytes, bytes) != bytes {
             env.shares.give_up_memory(env.store.give_up_memory(bytes) as usize);
         }

@@ -2,16 +2,20 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
 use keelbox_chain::{FenceKind, Head, Label, Owner, Record, SigningKey, TenantId, TenantName};
+use keelbox_commit::Signals;
 use keelbox_ledger_client::{Client, MAX_DOUBT, Verdict};
 use keelbox_machine::Machine;
 use keelbox_mirror::Mirrors;
 use keelbox_region::{Error as RegionError, Store};
-use keelbox_seal::{FleetKey, LedgerLayout};
+use keelbox_seal::{Keyring, LedgerLayout};
 use keelbox_store::Log;
 use keelbox_wire::Node;
 use parking_lot::Mutex;
@@ -22,11 +26,10 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Condition, Error, Limits, Pulse,
+    Condition, Error, Limits, Pulse, Succession,
     ledger_room::LedgerRoom,
     metrics::Metrics,
     rewind::{Checks, Inquiry, Reports, RollCalls},
-    signal::Signals,
     usage::Usage,
 };
 
@@ -43,13 +46,14 @@ pub struct Env {
     pub store: Store,
     pub log: Log,
     pub mirrors: Mirrors,
-    pub keys: FleetKey,
+    pub keys: Keyring,
     /// How many hosts keep each new tenant's region.
     pub copies: usize,
     /// Of the bundle that says so.
     pub edition: keelbox_seal::Edition,
     pub limits: Limits,
     pub usage: Arc<Usage>,
+    pub fronts: Arc<crate::Fronts>,
     /// The Redis clients that a stopping host has yet to see off.
     pub relayed_clients: tokio_util::task::TaskTracker,
     pub shares: keelbox_shares::Shares,
@@ -57,6 +61,7 @@ pub struct Env {
     pub stopping: CancellationToken,
     /// Cancelled no later than that, when the host takes no new clients and no more tenants.
     pub leaving: CancellationToken,
+    pub succession: Succession,
     /// Changes whenever a clone is found to have one of this host's tenants, or has gone and may have had any.
     pub(crate) lost_to_clone: watch::Sender<()>,
     pub(crate) readers: crate::files::Readers,
@@ -67,6 +72,8 @@ pub struct Env {
     pub(crate) starts: Semaphore,
     /// See [`crate::Enclave::take_begun`].
     pub(crate) begun: Mutex<BTreeSet<TenantName>>,
+    /// How many fences this process has made, for any tenant.
+    pub(crate) fences_made: AtomicU64,
     pub(crate) chores: Semaphore,
     pub(crate) signals: Arc<Signals>,
     pub(crate) conditions: Mutex<Vec<Condition>>,
@@ -102,7 +109,20 @@ impl Alarm {
     }
 }
 
+/// A moment in this process, by how many fences it had made. No clock can shift it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FenceCount(u64);
+
 impl Env {
+    pub fn fence_count(&self) -> FenceCount {
+        FenceCount(self.fences_made.load(SeqCst))
+    }
+
+    /// Call it before the fence is signed.
+    pub(crate) fn count_fence(&self) -> FenceCount {
+        FenceCount(self.fences_made.fetch_add(1, SeqCst) + 1)
+    }
+
     pub fn events(&self) -> broadcast::Receiver<Event> {
         self.events.subscribe()
     }
@@ -115,7 +135,9 @@ impl Env {
     /// What is wrong with this host as a whole.
     pub fn conditions(&self) -> Vec<Condition> {
         let mut conditions = self.conditions.lock().clone();
+        conditions.retain(|it| *it != Condition::Cloned || !self.succession.explains_a_clone());
         conditions.extend(self.store.is_failing().then_some(Condition::DiskFailing));
+        conditions.extend(self.mirrors.has_unread_heads().then_some(Condition::UnreadHeads));
         let seen = self.mirrors.seen();
         conditions.extend(seen.has_lost(|lost| lost.refuses).then_some(Condition::LedgerWentBack));
         conditions.extend(seen.has_lost(|lost| !lost.refuses).then_some(Condition::KeepsGivenUpWrites));

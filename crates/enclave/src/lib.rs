@@ -18,7 +18,6 @@
 
 mod access;
 pub mod admin;
-mod admission;
 mod boot;
 mod cargo;
 mod census;
@@ -29,17 +28,22 @@ mod committer;
 mod condition;
 mod config;
 mod control;
+mod desk;
 mod early;
 mod enclave;
 mod env;
 mod error;
 pub mod files;
 mod first_sync;
+mod fronts;
+mod keys;
 mod ledger_room;
 mod lifecycle;
 mod metrics;
+mod pace;
 mod phase;
 mod pulse;
+mod rekey;
 mod relay;
 mod replies;
 mod report;
@@ -47,8 +51,8 @@ mod rewind;
 mod scrub;
 mod serving;
 mod session;
-mod signal;
 mod stall;
+mod succession;
 mod sweep;
 mod tenant;
 mod tenure;
@@ -62,25 +66,30 @@ pub use config::{Config, Limits};
 pub use control::{Pinned, Released};
 pub use early::Early;
 pub use enclave::Enclave;
-pub use env::{Env, Event, checked, ledger_out_of_reach, stopping};
+pub use env::{Env, Event, FenceCount, checked, ledger_out_of_reach, stopping};
 pub use error::Error;
+pub use fronts::{Connected, Front, Fronts, Seen};
 pub use keelbox_chain::Generation;
 pub use keelbox_ledger_client::{LedgerTime, MAX_DOUBT, Reading};
 pub use keelbox_mirror::HealError;
 pub use keelbox_region::{
-    Blob, COMMIT_WINDOW, DATABASES, Error as TxnError, KEY_WORK, Space, Txn, Watch, records,
+    Blob, COMMIT_WINDOW, DATABASES, Error as TxnError, KEY_WORK, Space, Txn, Watch, docket, records,
 };
 pub use keelbox_shares::{
-    Charge, Client, Exhausted, FREE_BYTES, Panicked, Share, Shed, abort_on_uncontained_panic, pause,
+    Charge, Client, Exhausted, FREE_BYTES, Leeway, OVERDUE, Panicked, Share, Shed,
+    abort_on_uncontained_panic, claim_overdue_turn, is_crowded, is_flooded, pause, take_leeway,
 };
+pub use keys::unsealable;
+pub use pace::{HOLD, Pace, Strain, Turn};
 pub use pulse::{PATIENCE, Pulse, Vigil};
 pub use relay::{Protocol, Route};
 pub use replies::Pending;
 pub use report::{Report, Served, State};
-pub use rewind::{AWAITS_HOLDERS, LEDGER_WENT_BACK};
+pub use rewind::{AWAITS_HOLDERS, LEDGER_WENT_BACK, cannot_recall};
 pub use session::{Arrived, SLICE_WORK, Session};
+pub use succession::Succession;
 pub use tenant::Tenant;
 pub use tenure::{Tenure, Tide};
-pub use trunk::{OwnersClock, Relayer};
+pub use trunk::{OwnersClock, Relayer, Spur, serve_spur};
 pub use usage::{Counts, Meter, Totals, Traffic, Usage, keep_highest, sum_of};
 pub use vouchers::Voucher;

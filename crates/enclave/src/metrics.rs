@@ -1,10 +1,13 @@
 //! The enclave's Prometheus metrics. The host reads them, so they hold only counts, sizes and times.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use keelbox_chain::TenantName;
+use keelbox_commit::Released;
 use prometheus_client::{
     metrics::{
         counter::Counter,
+        gauge::Gauge,
         histogram::{Histogram, exponential_buckets},
     },
     registry::Registry,
@@ -29,6 +32,8 @@ pub(crate) struct Metrics {
     pub refusals: Counter,
     pub cargo_bytes: Counter,
     pub riding_commits: Counter,
+    pub committers: Gauge,
+    pub committer_moves: Counter,
     stages: [Histogram; 3],
     commit_bytes: Histogram,
     commit_writes: Histogram,
@@ -41,6 +46,8 @@ impl Metrics {
             refusals: Counter::default(),
             cargo_bytes: Counter::default(),
             riding_commits: Counter::default(),
+            committers: Gauge::default(),
+            committer_moves: Counter::default(),
             stages: STAGES.map(|_| Histogram::new(exponential_buckets(0.000_125, 2.0, 16))),
             commit_bytes: Histogram::new(exponential_buckets(256.0, 4.0, 10)),
             commit_writes: Histogram::new(exponential_buckets(1.0, 2.0, 14)),
@@ -54,6 +61,9 @@ impl Metrics {
             "Commits that went with their anchors",
             metrics.riding_commits.clone(),
         );
+        registry.register("committers", "The committers that the load calls for", metrics.committers.clone());
+        let help = "Times that a tenant has gone from one committer to another";
+        registry.register("committer_moves", help, metrics.committer_moves.clone());
         for ((stage, span), histogram) in STAGES.iter().zip(&metrics.stages) {
             registry.register(format!("wait_{stage}_seconds"), format!("The wait {span}"), histogram.clone());
         }
@@ -66,8 +76,20 @@ impl Metrics {
         self.commit_bytes.observe(bytes as f64);
     }
 
-    pub fn published(&self, transactions: u32) {
+    /// The histograms cannot say which wait made a slow write slow. So a commit's four can be logged together, in µs.
+    pub fn released(&self, tenant: &TenantName, commit: &Released, now: Instant) {
+        let Released { transactions, applied, sealed, sent, published } = *commit;
         self.commit_writes.observe(transactions.into());
+        let micros = |from: Instant, to: Instant| (to - from).as_micros() as u64;
+        tracing::trace!(
+            %tenant,
+            transactions,
+            tick = micros(applied, sealed),
+            unsent = micros(sealed, sent),
+            ledger = micros(sent, published),
+            holders = micros(published, now),
+            "a commit is released"
+        );
     }
 
     pub fn waited(&self, wait: Wait, took: Duration) {

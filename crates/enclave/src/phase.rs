@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::AtomicBool};
 use keelbox_chain::{Head, TenantName};
 use keelbox_region::Mismatch;
 use tokio::{
-    sync::{Notify, Semaphore, watch},
+    sync::{Notify, RwLock, Semaphore, watch},
     time::Instant,
 };
 
@@ -25,6 +25,8 @@ pub(crate) struct Entry {
     pub wanted: Notify,
     pub sessions: Arc<Semaphore>,
     pub disk_jobs: Arc<Semaphore>,
+    /// Shared by the writes that could not be sent on to a successor. A reload takes it before it drains the tenant.
+    pub uploads: Arc<RwLock<()>>,
     pub stall: Stall,
     /// The next boot reads every live block: one was bad, or `--verify full` has yet to be satisfied.
     pub is_unproven: AtomicBool,

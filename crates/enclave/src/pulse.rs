@@ -153,6 +153,12 @@ impl Vigil {
         self.beats.at(Instant::now()).woke
     }
 
+    /// The same, counting the wait of the running task for its turn, which on a flooded host is the longest.
+    pub fn earliest_arrival_in_turn(&self) -> Instant {
+        let earliest = self.earliest_arrival();
+        keelbox_shares::woken().map_or(earliest, |woken| woken.max(self.empty).min(earliest))
+    }
+
     /// The earliest time at which input can have come that the connection was listening for.
     pub fn earliest_arrival(&self) -> Instant {
         let now = Instant::now();

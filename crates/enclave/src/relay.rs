@@ -5,10 +5,9 @@
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::OptionFuture};
+use futures::future::OptionFuture;
 use keelbox_chain::{Descriptor, Generation, Head, Owner, TenantName};
 use keelbox_machine::Stream;
-use keelbox_seal::Role;
 use keelbox_wire::Services;
 use parking_lot::Mutex;
 use tokio::{
@@ -20,7 +19,7 @@ use crate::{
     Condition, Enclave, Error, Tenant,
     env::{Alarm, Env, Event},
     phase::Phase,
-    trunk::{self, OwnersClock, Relayer, Trunks},
+    trunk::{self, OwnersClock, Relayer, Service, Terminus, Trunks},
     tunnel::Tunnels,
 };
 
@@ -38,10 +37,10 @@ pub enum Protocol {
 }
 
 impl Protocol {
-    fn service(self) -> &'static str {
+    fn service(self) -> Service {
         match self {
-            Self::Records => "relay-records",
-            Self::Files => "relay-files",
+            Self::Records => Service::RECORDS,
+            Self::Files => Service::FILES,
         }
     }
 }
@@ -98,7 +97,7 @@ impl Enclave {
     /// The head that has taken a tenant from this host, for a client that is sent on.
     pub fn heir(&self, name: &TenantName) -> Option<Head> {
         let held = self.env.mirrors.held(name).pop().map(|held| held.head);
-        held.filter(|head| head.descriptor().owner.host != self.env.me.host && !head.is_deleted())
+        held.filter(|head| !self.env.answers_for(&head.descriptor().owner) && !head.is_deleted())
     }
 
     /// As [`route`](Self::route), for a caller that has found the owner in `stale` to be gone or replaced. If that
@@ -112,7 +111,7 @@ impl Enclave {
     ) -> Result<Route, Error> {
         let (began, mut stale) = (Instant::now(), stale.cloned());
         let mut alarm = Alarm::default();
-        let mut heir = heir.filter(|head| head.descriptor().owner.host != self.env.me.host);
+        let mut heir = heir.filter(|head| !self.env.answers_for(&head.descriptor().owner));
         loop {
             let place = match heir.take() {
                 Some(head) => Place::At(Box::new(head), None),
@@ -128,8 +127,12 @@ impl Enclave {
                 ));
             }
             let owner = head.descriptor().owner.clone();
+            let mut port = owner.clone();
+            if owner.host == self.env.me.host {
+                port.address.clone_from(&self.env.succession.own_port);
+            }
             // After a restart, the run that answers is not yet the one that the head names.
-            let dial = self.relays.trunks.open(&owner, protocol.service(), name);
+            let dial = self.relays.trunks.open(&port, protocol.service(), name);
             let dialled = tokio::select! {
                 biased;
                 dialled = timeout_at(began + DIAL_LIMIT, dial) => dialled.unwrap_or_else(|late| Err(late.into())),
@@ -220,7 +223,7 @@ impl Enclave {
         else {
             return Err(env.deny(name).await);
         };
-        if head.descriptor().owner.host == env.me.host {
+        if env.answers_for(&head.descriptor().owner) {
             let tenant = self.entry(name);
             if tenant.is_elsewhere() {
                 tenant.adopt(head);
@@ -241,26 +244,17 @@ async fn pause_since(began: Instant) {
 
 pub(crate) fn register(enclave: &Enclave, services: &mut Services) {
     for protocol in [Protocol::Records, Protocol::Files] {
-        let (relays, env) = (enclave.relays.clone(), enclave.env.clone());
-        services.add(protocol.service(), &[Role::Enclave], move |_, link| {
-            let relays = relays.clone();
-            let arrive = move || relays.arrivals.lock().get(&protocol).cloned();
+        let (relays, env, ledger) = (enclave.relays.clone(), &enclave.env, enclave.env.ledger.clone());
+        let terminus = Terminus {
+            run: env.me.run,
+            shares: env.shares.clone(),
             // The rest of a download is not in memory, and has no bound.
-            let stopping =
-                if protocol == Protocol::Records { env.stopping.clone() } else { Default::default() };
-            // It needs no level: a relay of level 7 ignores it, and a newer one needs it at once.
-            let ledger = env.ledger.clone();
-            let times = move || ledger.hearsay();
-            keelbox_machine::in_crew(trunk::serve(
-                link.into_stream(),
-                env.me.run,
-                env.shares.clone(),
-                stopping.cancelled_owned(),
-                times,
-                arrive,
-            ))
-            .map(drop)
-        });
+            exiting: if protocol == Protocol::Records { env.stopping.clone() } else { Default::default() },
+            retired: env.succession.retired.clone(),
+            times: Box::new(move || ledger.hearsay()),
+            arrivals: Box::new(move || relays.arrivals.lock().get(&protocol).cloned()),
+        };
+        protocol.service().add_to(services, terminus);
     }
     let (relays, env) = (enclave.relays.clone(), enclave.env.clone());
     tokio::spawn(async move { relays.tunnels.watch(env).await });

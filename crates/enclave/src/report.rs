@@ -103,6 +103,7 @@ impl Enclave {
             }
             () if conditions.contains(&Condition::CutOffFromHosts) => Err("the other hosts are out of reach"),
             () if conditions.contains(&Condition::DiskFailing) => Err("the disk is failing"),
+            () if conditions.contains(&Condition::Starved) => Err("short of processor time"),
             () if !self.knows_its_tenants() => Err("booting"),
             () if matches!(self.count_writable(), (0, 1..)) => {
                 Err("no tenant has enough copies to take writes")

@@ -6,10 +6,18 @@ use keelbox_region::Error as RegionError;
 use keelbox_store::{Scrub, ScrubCursor};
 use tokio::time::{Instant, sleep};
 
-use crate::{Error, chores::contained, first_sync::boot_again_if_it_fails, phase::Entry, serving::Serving};
+use crate::{
+    Error, chores::contained, first_sync::boot_again_if_it_fails, phase::Entry, rekey::rewrite_old_segments,
+    serving::Serving,
+};
 
 pub(crate) async fn run(entry: Arc<Entry>, serving: Arc<Serving>) {
-    tokio::join!(check_presence(&serving), scrub(&entry, &serving), boot_again_if_it_fails(&serving));
+    tokio::join!(
+        check_presence(&serving),
+        scrub(&entry, &serving),
+        boot_again_if_it_fails(&serving),
+        rewrite_old_segments(&serving)
+    );
 }
 
 async fn check_presence(serving: &Arc<Serving>) {

@@ -9,6 +9,7 @@ use std::{
 };
 
 use keelbox_chain::{Generation, Head, TenantId};
+use keelbox_commit::Signal;
 use keelbox_mirror::{Progress, Shipper};
 use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, Region};
 use parking_lot::Mutex;
@@ -18,10 +19,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{
-    Error, access::Access, early::Answering, env::Env, first_sync::FirstSync, replies::Replies,
-    signal::Signal,
-};
+use crate::{Error, access::Access, early::Answering, env::Env, first_sync::FirstSync, replies::Replies};
 
 /// For how long a transaction may go by what was noted of the mirrors' room.
 const ROOM_FRESH: Duration = Duration::from_millis(20);
@@ -36,6 +34,7 @@ pub(crate) struct Serving {
     pub access: Arc<Access>,
     pub region: Region,
     pub folder: Folder,
+    pub key_for_log: bytes::Bytes,
     pub shipper: Shipper,
     pub has_mirrors: bool,
     pub mirrored: watch::Receiver<Progress>,
@@ -46,6 +45,7 @@ pub(crate) struct Serving {
     pub head: Mutex<Head>,
     /// The line for transactions that have to wait. A long one holds it for writing, and the others for reading.
     pub turns: Arc<RwLock<()>>,
+    pub desk: crate::desk::Desk,
     /// Wakes the committer.
     pub signal: Signal,
     /// Wakes the chores.
@@ -58,6 +58,8 @@ pub(crate) struct Serving {
     pub retired: CancellationToken,
     pub answering: Mutex<Answering>,
     pub began: Instant,
+    /// With its own fence.
+    pub fence_count: crate::FenceCount,
     pub reads: Mutex<crate::files::Reads>,
     /// What the fence's version needs. Anything else of an older generation is a stray.
     pub first_needs: Vec<Extent>,

@@ -1,5 +1,6 @@
 //! The tenant API: transactions whose results wait at the gate.
 
+mod docket;
 mod rights;
 mod submit;
 mod time;
@@ -7,13 +8,13 @@ mod transfers;
 mod ungated;
 
 use std::{
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
 use futures::FutureExt;
 use keelbox_chain::{Head, TenantName};
-use keelbox_commit::{Arrival, Gate};
+use keelbox_commit::Arrival;
 use keelbox_ledger_client::HeardTime;
 use keelbox_machine::Machine;
 use keelbox_region::{Error as RegionError, Txn};
@@ -25,10 +26,12 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
+pub(crate) use self::docket::docket_payer;
 pub use self::submit::SLICE_WORK;
 use crate::{
-    Error, Pending, Tenant, Tenure,
+    Error, Fronts, Pace, Pending, Tenant, Tenure,
     access::{Access, Pass},
+    pace::Place,
     phase::Phase,
     replies::Replies,
     serving::Serving,
@@ -53,7 +56,14 @@ pub struct Session {
     share: Share,
     time: HeardTime,
     meter: Arc<Meter>,
-    _seat: Arc<OwnedSemaphorePermit>,
+    seat: Arc<Seat>,
+}
+
+/// What the sessions of one connection share.
+#[derive(Default)]
+struct Seat {
+    _permit: Option<OwnedSemaphorePermit>,
+    place: OnceLock<Place>,
 }
 
 /// Stands for the requests that had arrived when [`Session::arrived`] was called.
@@ -76,7 +86,8 @@ impl Session {
         let time = ledger.heard_time(ledger.group_of(tenant.name())).clone();
         let share = tenant.0.env.shares.of(tenant.name().as_str());
         let pass = access.stranger.clone();
-        Self { tenant, access, pass, may_write: false, share, time, meter, _seat: Arc::new(seat) }
+        let seat = Arc::new(Seat { _permit: Some(seat), place: OnceLock::new() });
+        Self { tenant, access, pass, may_write: false, share, time, meter, seat }
     }
 
     pub fn name(&self) -> &TenantName {
@@ -90,6 +101,25 @@ impl Session {
     /// That in which the session began. It outlives none.
     pub fn tenure(&self) -> &Tenure {
         &self.access.tenure
+    }
+
+    /// The tenant's limits, to which a front end holds its clients' requests.
+    pub fn pace(&self) -> &Arc<Pace> {
+        &self.access.tenure.pace
+    }
+
+    /// Counts the session towards the tenant's limit on connections, if it is not yet. Call it once a client has proved a secret.
+    pub fn take_place(&self) -> Result<(), Error> {
+        if self.seat.place.get().is_none() {
+            let _ = self.seat.place.set(self.pace().take_place()?);
+            self.fronts().watch(self.name(), &self.meter);
+        }
+        Ok(())
+    }
+
+    /// Where a front end counts what its clients see.
+    pub fn fronts(&self) -> &Arc<Fronts> {
+        &self.tenant.0.env.fronts
     }
 
     /// Adds to what the tenant is billed for. Front ends call it for their clients' requests.
@@ -161,7 +191,7 @@ impl Session {
         T: Send + 'static,
         F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
     {
-        self.submit_many(body, None, Vec::<fn(&mut Txn) -> _>::new).await
+        self.submit_many(body, None, None, Vec::<fn(&mut Txn) -> _>::new).await
     }
 
     /// A place at the gate for the answer to a stranger. Any wait behind a long transaction is left to another task:
@@ -180,8 +210,7 @@ impl Session {
     /// Asks the ledger now for the confirmation that reads need, so that it travels while they run.
     pub async fn arrived(&self) -> Option<Arrived> {
         let arrived = self.if_serving(|serving| {
-            let arrival = serving.replies.with(Gate::arrive);
-            serving.signal.raise();
+            let arrival = serving.replies.arrive();
             Arrived { replies: Arc::downgrade(&serving.replies), arrival }
         });
         // The task that asks is next on this thread.
@@ -245,7 +274,7 @@ impl Session {
         done.map_err(|panicked| serving.failed(panicked.into()))
     }
 
-    /// Runs a blocking job within the tenant's share of the threads.
+    /// Runs a blocking job within the tenant's share of the threads, and the disk's budget.
     pub(crate) async fn off_thread<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> T + Send + 'static,
@@ -257,7 +286,7 @@ impl Session {
                 drop(share);
                 done
             };
-            self.machine().blocking(run).await
+            self.tenant.0.env.store.budget().run_request(self.machine(), run).await
         };
         // Longer than a commit may stall, as a large transaction reads many blocks.
         let limit = self.tenant.0.env.limits.stall * 4;

@@ -24,8 +24,8 @@ impl Stall {
     /// Since when writes have waited, with no acknowledgement in between. `serving` is the generation that runs.
     pub fn since(&self, serving: Option<&Serving>) -> Option<Instant> {
         let pending = serving.and_then(|it| {
-            let (is_held, admission) = (it.is_alone_on_a_failing_disk(), &it.replies.lock().admission);
-            admission.oldest_pending().or(admission.held_since.filter(|_| is_held))
+            let (is_held, pipeline) = (it.is_alone_on_a_failing_disk(), it.replies.look());
+            pipeline.oldest_pending().or(pipeline.held_since().filter(|_| is_held)).map(Instant::from_std)
         });
         let has_anchored = serving.map(|it| it.head.lock()).is_some_and(|head| head.last != head.fence);
         let goes_on = |earlier: &GivenUp| {
@@ -35,8 +35,7 @@ impl Stall {
     }
 
     pub fn note_end(&self, serving: &Serving) {
-        let (since, has_pending) =
-            (self.since(Some(serving)), serving.replies.lock().admission.oldest_pending().is_some());
+        let (since, has_pending) = (self.since(Some(serving)), serving.replies.oldest_pending().is_some());
         let given_up = &mut *self.0.lock();
         if has_pending || since.is_none() {
             *given_up = since.map(|first_applied| GivenUp { first_applied, at: Instant::now() });

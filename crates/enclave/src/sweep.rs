@@ -28,11 +28,11 @@ impl Enclave {
             others.rotate_left(first);
         }
         for (turn, group) in (0..).zip(others) {
-            tokio::spawn(self.clone().sweep_later(group, SPACING * turn));
+            self.env.succession.spawn(self.clone().sweep_later(group, SPACING * turn));
         }
         let read = async |&group| {
             self.read_group(group).await;
-            tokio::spawn(self.clone().sweep_again(group));
+            self.env.succession.spawn(self.clone().sweep_again(group));
         };
         join_all(likely.iter().map(read)).await;
         self.swept.cancel();
@@ -92,7 +92,7 @@ impl Enclave {
     }
 
     /// Takes up whatever the group's heads give this host to do.
-    async fn read_group(&self, group: usize) {
-        self.env.ledger.visit_heads_of(group, &self.env.me.host, |head| self.take_up(head)).await;
+    pub(crate) async fn read_group(&self, group: usize) {
+        self.env.mirrors.visit_heads(group, |head| self.take_up(head)).await;
     }
 }

@@ -9,10 +9,11 @@ use tokio::{
 };
 
 use crate::{
-    Error, Session,
+    Error, FenceCount, Session,
     committer::Committer,
     env::{Env, stopping},
     lifecycle::{Lifecycle, Order},
+    pace::too_many_connections,
     phase::{Entry, Phase},
     serving::{NO_WHOLE_MIRROR, Serving},
 };
@@ -37,6 +38,7 @@ impl Tenant {
                 wanted: Notify::new(),
                 sessions: Arc::new(Semaphore::new(env.limits.sessions_per_tenant)),
                 disk_jobs: Arc::new(Semaphore::new(env.limits.disk_jobs_per_tenant)),
+                uploads: Arc::default(),
                 stall: Default::default(),
                 is_unproven: env.verify_full.into(),
                 draining: Default::default(),
@@ -69,10 +71,9 @@ impl Tenant {
     async fn session_on(&self, seats: Arc<Semaphore>) -> Result<Session, Error> {
         let serving = self.serving().await?;
         let (access, meter) = (serving.access.clone(), self.0.env.usage.meter(serving.head.lock().tenant()));
-        let seat = seats.try_acquire_owned().map_err(|_| {
-            let limit = self.0.env.limits.sessions_per_tenant;
-            Error::TryAgain(format!("the tenant has reached its limit of {limit} connections"))
-        })?;
+        let seat = seats
+            .try_acquire_owned()
+            .map_err(|_| too_many_connections(self.0.env.limits.sessions_per_tenant as u64))?;
         Ok(Session::new(self.clone(), access, meter, seat))
     }
 
@@ -92,7 +93,16 @@ impl Tenant {
         Ok(session)
     }
 
-    /// The same for a client that is not told of it, so that only a refusal waits. Its requests pass the gate as ever.
+    /// The generation that is being served, if its fence was made after this `count` was taken. The ledger took that fence as
+    /// the newest, and so has confirmed it for a login that came before.
+    pub fn fenced_since(&self, count: FenceCount) -> Option<Generation> {
+        match &*self.0.phase.borrow() {
+            Phase::Serving(serving) if serving.fence_count > count => Some(serving.generation),
+            _ => None,
+        }
+    }
+
+    /// [`login`](Self::login) for a client that is not told of it, so that only a refusal waits. Its requests pass the gate as ever.
     pub async fn login_unconfirmed(&self, secret: &[u8]) -> Result<Session, Error> {
         let stranger = self.stranger().await?;
         let refusal = match stranger.admit(|own| own.matches(secret).then_some(())) {
@@ -103,6 +113,12 @@ impl Tenant {
         let verdict = stranger.submit_for_stranger().await;
         drop(stranger);
         verdict.await.and(Err(refusal))
+    }
+
+    /// For a write whose body can be read only once. A move or a reload waits a moment for those that have begun, and this
+    /// waits for that, after which the tenant may have left.
+    pub async fn begin_upload(&self) -> impl Send + use<> {
+        self.0.uploads.clone().read_owned().await
     }
 
     /// Whether this host has no way to the tenant's owner: that is a clone of it, or it has stopped.
@@ -187,10 +203,10 @@ impl Tenant {
             if let Phase::Serving(serving) = phase { Some(serving) } else { self.0.draining.lock().clone() };
         let Some(serving) = serving else { return };
         let durable = serving.shipper.durable().number();
-        let mut state = serving.replies.lock();
-        state.admission.held_since = Instant::now().checked_sub(self.0.env.limits.hold_wait);
-        let is_stuck = state.admission.oldest_pending().is_some() && state.gate.released() >= durable;
-        drop(state);
+        let is_stuck = serving.replies.change(|pipeline| {
+            *pipeline.held_since_mut() = Instant::now().into_std().checked_sub(self.0.env.limits.hold_wait);
+            pipeline.oldest_pending().is_some() && pipeline.gate().released() >= durable
+        });
         if is_stuck {
             serving.fail(Error::try_again("too few copies: no mirror is answering"));
         }

@@ -6,10 +6,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
-use crate::{early::Answering, serving::Serving};
+use crate::{Pace, early::Answering, serving::Serving};
 
 /// How long a planned change waits for the clients that the last one has sent away.
 const RETURNS: Duration = Duration::from_secs(2);
@@ -17,7 +17,10 @@ const RETURNS: Duration = Duration::from_secs(2);
 pub struct Tenure {
     /// The number of its first generation.
     pub first: u64,
+    pub(crate) pace: Arc<Pace>,
     newest: Mutex<(u64, Weak<Serving>)>,
+    /// No other process has had a generation since this one.
+    unbroken_from: Mutex<u64>,
     expected: TaskTracker,
 }
 
@@ -35,17 +38,29 @@ impl Tenure {
     pub(crate) fn new(first: u64) -> Self {
         let expected = TaskTracker::new();
         expected.close();
-        Self { first, newest: Mutex::new((first, Weak::new())), expected }
+        let (newest, unbroken_from) = (Mutex::new((first, Weak::new())), Mutex::new(first));
+        Self { first, pace: Arc::default(), newest, unbroken_from, expected }
     }
 
     /// Call it before the generation takes a request.
     pub(crate) fn begin(&self, serving: &Arc<Serving>) {
-        *self.newest.lock() = (serving.generation.number, Arc::downgrade(serving));
+        self.pace.set(&serving.head.lock().descriptor().grants.limits, Instant::now());
+        let number = serving.generation.number;
+        let (last, _) = std::mem::replace(&mut *self.newest.lock(), (number, Arc::downgrade(serving)));
+        if number != last + 1 {
+            *self.unbroken_from.lock() = number;
+        }
+    }
+
+    /// Whether this process has served every generation from this one on. It can miss another's, if it boots the tenant again
+    /// before it hears of that.
+    pub fn is_unbroken_from(&self, generation: u64) -> bool {
+        *self.unbroken_from.lock() <= generation
     }
 
     pub fn tide(&self) -> Tide {
         let (number, serving) = self.newest.lock().clone();
-        match serving.upgrade().filter(|it| !it.replies.lock().admission.is_drained()) {
+        match serving.upgrade().filter(|it| !it.replies.look().is_drained()) {
             None => Tide::Ended(number),
             Some(it) if it.retired.is_cancelled() || matches!(*it.answering.lock(), Answering::NoMore(_)) => {
                 Tide::Ending

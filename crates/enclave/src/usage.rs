@@ -20,7 +20,7 @@ use std::{
 
 use keelbox_chain::{Owner, RunId, TenantId};
 use keelbox_machine::Machine;
-use keelbox_seal::{FleetKey, TaggedFile};
+use keelbox_seal::{Keyring, TaggedFile};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -108,7 +108,7 @@ impl Meter {
         }
     }
 
-    fn read(&self) -> Traffic {
+    pub(crate) fn read(&self) -> Traffic {
         let [requests, received_bytes, sent_bytes] = self.totals.each_ref().map(|total| total.load(Relaxed));
         Traffic { requests, received_bytes, sent_bytes }
     }
@@ -120,15 +120,17 @@ pub struct Usage {
     machine: Machine,
     file: TaggedFile,
     counter: RunId,
+    /// What the file held when this process started.
+    inherited: Totals,
     meters: Mutex<BTreeMap<TenantId, Arc<Meter>>>,
     /// What the file holds. Whoever writes the file has the lock.
     saved: Arc<tokio::sync::Mutex<Counts>>,
 }
 
 impl Usage {
-    /// Goes on from the totals in `dir`, and keeps saving them.
-    pub(crate) async fn start(machine: &Machine, dir: &Path, fleet_key: &FleetKey, me: &Owner) -> Arc<Self> {
-        let key = fleet_key.host_key(KEY_CONTEXT, &me.host);
+    /// Goes on from the totals in `dir`.
+    pub(crate) async fn start(machine: &Machine, dir: &Path, keys: &Keyring, me: &Owner) -> Arc<Self> {
+        let key = keys.own_key(KEY_CONTEXT);
         let file = TaggedFile { disk: machine.disk.clone(), path: dir.join(FILE), magic: MAGIC, key };
         let (run, found) = (me.run, file.clone());
         let saved = machine.blocking(move || read(&found)).await.unwrap_or_else(|error| {
@@ -138,19 +140,26 @@ impl Usage {
             Counts { counter: run, totals: Totals::new() }
         });
         let usage = Arc::new(Self {
-            vouchers: Vouchers::new(machine, dir, fleet_key, &me.host),
+            vouchers: Vouchers::new(machine, dir, keys, &me.host),
             machine: machine.clone(),
             file,
             counter: saved.counter,
+            inherited: saved.totals.clone(),
             meters: Mutex::default(),
             saved: Arc::new(saved.clone().into()),
         });
         saved.totals.into_iter().for_each(|(tenant, traffic)| usage.meter(tenant).add(traffic));
-        tokio::spawn(usage.clone().keep_saving());
         usage
     }
 
-    async fn keep_saving(self: Arc<Self>) {
+    /// Adds what the process before this one has counted since this one read the file.
+    pub(crate) fn add_predecessors(&self, Counts { counter, totals }: Counts) {
+        for (tenant, traffic) in totals.into_iter().filter(|_| counter == self.counter) {
+            self.meter(tenant).add(traffic - self.inherited.get(&tenant).copied().unwrap_or_default());
+        }
+    }
+
+    pub(crate) async fn keep_saving(self: Arc<Self>) {
         loop {
             sleep(SAVE_INTERVAL).await;
             self.save().await;
@@ -165,7 +174,7 @@ impl Usage {
             .clone()
     }
 
-    fn counts(&self) -> Counts {
+    pub(crate) fn counts(&self) -> Counts {
         let meters = self.meters.lock();
         let totals = meters.iter().map(|(tenant, meter)| (*tenant, meter.read()));
         let totals = totals.filter(|(_, traffic)| *traffic != Traffic::default()).collect();
@@ -207,13 +216,13 @@ mod tests {
 
     const RUN: RunId = RunId([9; 16]);
 
-    fn fleet_key() -> FleetKey {
-        postcard::from_bytes(&[3; 32]).unwrap()
+    fn keys(host: &str) -> Keyring {
+        Keyring::from_bytes([3; 32], host)
     }
 
     async fn start(disk: &MemoryDisk) -> Arc<Usage> {
         let me = Owner { host: "host".parse().unwrap(), run: RUN, address: String::new() };
-        Usage::start(&disk.machine(), "/".as_ref(), &fleet_key(), &me).await
+        Usage::start(&disk.machine(), "/".as_ref(), &keys("host"), &me).await
     }
 
     #[tokio::test]
@@ -237,7 +246,7 @@ mod tests {
     fn only_a_tagged_golden_file_is_believed_and_only_on_its_own_host() {
         let open = |file: &str, host: &str| {
             let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden").join(file);
-            let key = fleet_key().host_key(KEY_CONTEXT, &host.parse().unwrap());
+            let key = keys(host).own_key(KEY_CONTEXT);
             read(&TaggedFile { disk: Machine::os().disk, path: golden, magic: MAGIC, key })
         };
         assert!(open("usage-1", "host").is_err(), "it has no tag");

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 use keelbox_chain::{HostName, RunId};
 use keelbox_ledger_client::{Billed, MAX_COUNTERS};
 use keelbox_machine::Machine;
-use keelbox_seal::{FleetKey, HostKey, TaggedFile};
+use keelbox_seal::{Keyring, TaggedFile};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Mutex, time::timeout};
 
@@ -18,7 +18,6 @@ const FILE: &str = "usage-kept";
 /// The file is this, a tag on the rest, and a [`Kept`] in postcard.
 const KEPT_MAGIC: &[u8] = b"keelbox usage kept 1\n";
 const KEPT_KEY_CONTEXT: &str = "keelbox kept usage key v1";
-const VOUCHER_KEY_CONTEXT: &str = "keelbox usage voucher key v1";
 
 /// Each counter's host and totals.
 type Kept = BTreeMap<(HostName, RunId), Totals>;
@@ -42,20 +41,20 @@ impl Voucher {
 pub struct Vouchers {
     machine: Machine,
     me: HostName,
-    fleet_key: FleetKey,
+    keys: Keyring,
     file: Arc<Mutex<TaggedFile>>,
     /// Its own counts, as a reader was last given them.
     shown: parking_lot::Mutex<Option<Counts>>,
 }
 
 impl Vouchers {
-    pub(crate) fn new(machine: &Machine, dir: &Path, fleet_key: &FleetKey, me: &HostName) -> Self {
-        let key = fleet_key.host_key(KEPT_KEY_CONTEXT, me);
+    pub(crate) fn new(machine: &Machine, dir: &Path, keys: &Keyring, me: &HostName) -> Self {
+        let key = keys.own_key(KEPT_KEY_CONTEXT);
         let file = TaggedFile { disk: machine.disk.clone(), path: dir.join(FILE), magic: KEPT_MAGIC, key };
         Self {
             machine: machine.clone(),
             me: me.clone(),
-            fleet_key: fleet_key.clone(),
+            keys: keys.clone(),
             file: Arc::new(file.into()),
             shown: None.into(),
         }
@@ -76,14 +75,20 @@ impl Vouchers {
     async fn with_kept(&self, own: Counts) -> Vec<Voucher> {
         let kept = self.with_file(read).await.unwrap_or_default().into_iter();
         let kept = kept.map(|((host, counter), totals)| (host, Counts { counter, totals }));
-        let vouch =
-            |(host, counts)| Voucher { tag: self.key_of(&host).tag(&bytes_of(&counts)), host, counts };
+        let vouch = |(host, counts)| Voucher {
+            tag: self.keys.voucher_key(&host).tag(&bytes_of(&counts)),
+            host,
+            counts,
+        };
         [(self.me.clone(), own)].into_iter().chain(kept).map(vouch).collect()
     }
 
     /// Returns once they are durable. Fails if no enclave has made one of them.
     pub async fn keep(&self, vouchers: Vec<Voucher>) -> io::Result<()> {
-        if !vouchers.iter().all(|it| self.key_of(&it.host).has_tagged(&bytes_of(&it.counts), &it.tag)) {
+        if !vouchers
+            .iter()
+            .all(|it| self.keys.voucher_key(&it.host).has_tagged(&bytes_of(&it.counts), &it.tag))
+        {
             return Err(io::Error::other("no host has vouched for those counts"));
         }
         self.with_file(|file| {
@@ -95,10 +100,6 @@ impl Vouchers {
             if kept == before { Ok(()) } else { file.write(&kept) }
         })
         .await
-    }
-
-    fn key_of(&self, host: &HostName) -> HostKey {
-        self.fleet_key.host_key(VOUCHER_KEY_CONTEXT, host)
     }
 
     async fn with_file<T: Send + 'static>(
@@ -135,9 +136,9 @@ mod tests {
 
     #[tokio::test]
     async fn a_reader_can_neither_raise_nor_lower_what_a_host_keeps() {
-        let fleet_key = postcard::from_bytes(&[3; 32]).unwrap();
         let [counter, keeper] = ["a", "b"].map(|host| {
-            Vouchers::new(&MemoryDisk::new(0).machine(), "/".as_ref(), &fleet_key, &host.parse().unwrap())
+            let keys = Keyring::from_bytes([3; 32], host);
+            Vouchers::new(&MemoryDisk::new(0).machine(), "/".as_ref(), &keys, &host.parse().unwrap())
         });
         let counts = |requests| Counts {
             counter: RunId([1; 16]),

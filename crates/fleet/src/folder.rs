@@ -21,7 +21,7 @@ use anyhow::{Context, Result, bail, ensure};
 use keelbox_chain::{Head, HostName};
 use keelbox_machine::Machine;
 use keelbox_seal::{
-    Authority, Bundle, Edition, FIRST_LABEL, Identity, LedgerId, Peer, PlatformKey, Role, Serial,
+    Authority, Bundle, Edition, FIRST_LABEL, Identity, LedgerId, Peer, PlatformKey, RecoveryKey, Role, Serial,
 };
 use serde::{Deserialize, Serialize};
 
@@ -257,7 +257,10 @@ impl FleetFolder {
         let before = before.filter(|before| common(before) == common(plan));
         let is_current = |&(kind, node): &(Kind, &Node)| {
             before.iter().flat_map(Plan::nodes).any(|old| old == (kind, node))
-                && self.node(&node.name).open().is_ok()
+                && self
+                    .node(&node.name)
+                    .open()
+                    .is_ok_and(|it| it.keyring().is_none_or(|keys| keys.has_own_key()))
                 && fs::read_to_string(self.unit(node)).is_ok_and(|found| found == unit::text(kind, node))
         };
         let changed: Vec<_> = plan.nodes().filter(|node| !is_current(node)).collect();
@@ -293,6 +296,7 @@ impl FleetFolder {
         Access { hosts: plan.hosts.clone(), ..Self::access(&root, Peer::new(Role::Archiver, "archiver")) }
             .write(&archiver.join("archiver.toml"))?;
         files::write_public(&archiver.join("keelbox-archiver.service"), unit::archiver().as_bytes())?;
+        files::write_public(&self.0.join(crate::targets::FILE), crate::targets::text(plan).as_bytes())?;
         root.applied = true;
         self.save(&root)?;
         Ok(changed.iter().map(|(_, node)| node.name.clone()).collect())
@@ -304,7 +308,8 @@ impl FleetFolder {
             files::write(&paths.platform_key, PlatformKey::generate(machine).to_file_text().as_bytes())?;
         }
         let serial = if kind == Kind::Replica { Spares::of(self, node).taken()? } else { Serial::default() };
-        let mut bundle = Bundle { edition, ..Self::bundle(machine, root, kind, node, serial)? };
+        let mut bundle = Self::bundle(machine, root, kind, node, serial)?;
+        bundle.edition = edition;
         if serial > Serial::default() {
             bundle.warrant = Some(root.authority.warrant(machine, &bundle.identity)?);
         }
@@ -316,8 +321,9 @@ impl FleetFolder {
         let Root { authority, plan, .. } = root;
         let names = [std::slice::from_ref(&node.address), &plan.client_names].concat();
         let peer = Peer::new(kind.role(), node.identity().as_str());
-        let bundle = authority.bundle(machine, peer.clone(), &plan.layout(), plan.copies, &names)?;
-        Ok(Bundle { identity: authority.identity_with(machine, peer, serial), ..bundle })
+        let mut bundle = authority.bundle(machine, peer.clone(), &plan.layout(), plan.copies, &names)?;
+        bundle.identity = authority.identity_with(machine, peer, serial);
+        Ok(bundle)
     }
 
     /// Gives each replica the spare bundles that it lacks. Returns whether it has written any.
@@ -347,7 +353,9 @@ impl FleetFolder {
         for (kind, node) in plan.nodes() {
             let (path, Some(&(old_kind, old))) = (self.unit(node), before.get(&node.name)) else { continue };
             let found = fs::read_to_string(&path).unwrap_or_default();
-            let written = [unit::text(old_kind, old), unit::text(kind, node)];
+            let written = [unit::text, unit::with_whole_program]
+                .map(|text| [text(old_kind, old), text(kind, node)])
+                .concat();
             let edited = unit::edited_line(&found, &written).map(|line| (line, "be lost"));
             if let Some((line, fate)) =
                 edited.or(unit::removed_line(&found, &written).map(|it| (it, "come back")))
@@ -375,6 +383,14 @@ impl FleetFolder {
             hosts: Vec::new(),
             path: PathBuf::new(),
         }
+    }
+
+    /// `None` while `authority.toml` is kept elsewhere.
+    pub fn recovery_key(access: &Access) -> Result<Option<RecoveryKey>> {
+        if !Self::new(access.folder())?.root_file().try_exists()? {
+            return Ok(None);
+        }
+        Ok(Self::beside(access)?.root()?.map(|root| root.authority.recovery_key()))
     }
 
     /// A credential that the authority signs, so that it works before any roster lists it.
@@ -409,7 +425,11 @@ impl NodeFiles {
 
     /// The arguments of `keelbox` that run `node` from these files.
     pub fn arguments(&self, kind: Kind, node: &Node) -> Vec<String> {
-        let mut arguments = vec![kind.role().to_string()];
+        [vec![kind.role().to_string()], self.flags(kind, node)].concat()
+    }
+
+    pub(crate) fn flags(&self, kind: Kind, node: &Node) -> Vec<String> {
+        let mut arguments = Vec::new();
         let paths = [("bundle", &self.bundle), ("platform-key", &self.platform_key), ("disk", &node.disk)];
         arguments
             .extend(paths.iter().flat_map(|(flag, path)| [format!("--{flag}"), path.display().to_string()]));

@@ -12,6 +12,7 @@ mod plan;
 mod ports;
 mod settings;
 mod spares;
+mod targets;
 mod unit;
 
 pub use access::{Access, Audited};

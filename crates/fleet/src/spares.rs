@@ -121,7 +121,7 @@ impl Access {
             spares.note_taken(known.0)?;
         }
         let serial = spares.after(spares.taken()?.0).next().with_context(|| no_spare(name, &spares.0))?;
-        let spare = spares.open(serial)?;
+        let mut spare = spares.open(serial)?;
         ensure!(
             spare.identity.fleet() == self.credential.fleet() && spare.ledger.groups == self.ledger.groups,
             "{} is another fleet's",
@@ -139,10 +139,8 @@ impl Access {
         spares.note_taken(serial)?;
         let (paths, key) = (folder.node(name), PlatformKey::generate(&machine));
         files::write(&paths.platform_key, key.to_file_text().as_bytes())?;
-        files::write(
-            &paths.bundle,
-            &Bundle { ledger: access.ledger.clone(), warrant, ..spare }.seal(&machine, &key),
-        )?;
+        (spare.ledger, spare.warrant) = (access.ledger.clone(), warrant);
+        files::write(&paths.bundle, &spare.seal(&machine, &key))?;
         files::write_public(&folder.unit(&node), unit::text(Kind::Replica, &node).as_bytes())?;
         access.write(&self.path)?;
         files::remove(&spares.bundle(serial))?;

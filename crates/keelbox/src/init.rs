@@ -96,6 +96,7 @@ pub fn run(args: Args) -> Result<()> {
      sudo -u keelbox keelbox format-ledger --bundle /etc/keelbox/NAME/bundle \\
        --platform-key /etc/keelbox/NAME/platform.key --disk DISK
 3. Start each node with the systemd unit in its folder, or with that unit's ExecStart line.
+   A host needs /usr/local/bin/keelbox-enclave, and a replica /usr/local/bin/keelbox.
 4. keelbox --config {out}/admin.toml status
 
 Clients trust {out}/ca.pem. Keep {out}/authority.toml offline, and {out}/spares beside admin.toml."

@@ -44,6 +44,8 @@ enum Command {
     Dev(dev::Args),
     /// Run a program on a tenant's volume, and hold its output until its changes are anchored
     Run(keelbox_run::Args),
+    /// Give a program its tenant's records on loopback, with no error when a host is lost
+    Connect(keelbox_run::connect::Args),
     /// Run a second command in a run's sandbox, such as a shell or a migration
     Exec(keelbox_run::ExecArgs),
     /// Restart or replace a run's command, while its clients wait
@@ -116,6 +118,7 @@ fn run(cli: Cli) -> Result<ExitCode> {
         Command::Bench(args) => return keelbox_bench::run(*args),
         Command::Hostile(args) => return keelbox_hostile::run(args),
         Command::Run(_) => unreachable!("it starts before the process is set up"),
+        Command::Connect(args) => args.run(keelbox_node::process::stop_requested)?,
         Command::Exec(args) => return Ok(args.run()),
         Command::Restart(args) => return Ok(args.run()),
         Command::Volume(command) => command.run()?.iter().for_each(|line| output::say!("{line}")),

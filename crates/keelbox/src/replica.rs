@@ -77,7 +77,7 @@ async fn serve(args: &Args) -> Result<()> {
     let (drive, displaced) = files.drive(&bundle)?;
     let name = bundle.identity.peer.name.clone();
     let (mut registry, tls) = (registry(&bundle), bundle.server.tls_config()?);
-    let metrics = listen_if_given("--metrics", metrics).await?;
+    let metrics = listen_if_given(&keelbox_machine::Os, "--metrics", metrics).await?;
     // After a move, the other nodes' bundles still hold the old address.
     let (layout, me) = (&bundle.ledger, &bundle.identity.peer.name);
     let sealed =
@@ -93,7 +93,7 @@ async fn serve(args: &Args) -> Result<()> {
     let watched = Arc::downgrade(&replica);
     let health =
         move || health(&name, &watched.upgrade().ok_or("stopping")?.status()).map(|()| String::new());
-    tokio::spawn(monitor::serve(metrics, tls, registry, health));
+    tokio::spawn(monitor::serve(metrics, tls, registry, Default::default(), health));
     tracing::info!(peers, "the replica has started");
     tokio::select! {
         cause = replica.failed() => return Err(match cause.get_ref().is_some_and(|it| it.is::<Superseded>()) {

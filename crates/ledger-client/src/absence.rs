@@ -73,10 +73,10 @@ impl GroupStatus {
         self.absent().iter().filter(|_| would_help).filter(is_awaited).collect()
     }
 
-    /// Whether the group takes writes while the member `name` restarts, and takes it back with no operator. Otherwise, why not.
+    /// Whether the group takes writes while the members with these `names` restart, and takes them back with no operator. Otherwise, why not.
     /// A replica that is stopped by a signal first has its absent peers excused, so those are no hindrance.
-    pub fn may_stop(&self, name: &str) -> Result<(), String> {
-        let others: Members = self.all().iter().filter(|&member| self.replicas[member].0 != name).collect();
+    pub fn may_stop(&self, names: &[&str]) -> Result<(), String> {
+        let others = self.without(self.all(), names);
         let (group, idle) = (self.group, others - self.working());
         let hindrances = if self.is_majority(others - idle) { idle - self.absent() } else { idle };
         let (writable, first) = (others & self.writable(), |members| self.names(members).into_iter().next());
@@ -95,11 +95,14 @@ impl GroupStatus {
         }
     }
 
-    /// Whether a host that cannot reach the `missed` members has a majority only with the member `name`.
-    pub fn is_needed_without(&self, missed: Members, name: &str) -> bool {
+    /// Whether a host that cannot reach the `missed` members has a majority only with the members that have these `names`.
+    pub fn is_needed_without(&self, missed: Members, names: &[&str]) -> bool {
         let reached = self.writable() - missed;
-        let others = reached.iter().filter(|&member| self.replicas[member].0 != name).collect();
-        self.is_majority(reached) && !self.is_majority(others)
+        self.is_majority(reached) && !self.is_majority(self.without(reached, names))
+    }
+
+    fn without(&self, members: Members, names: &[&str]) -> Members {
+        members.iter().filter(|&member| !names.contains(&self.replicas[member].0.as_str())).collect()
     }
 }
 

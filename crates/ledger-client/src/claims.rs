@@ -68,16 +68,21 @@ impl Claims {
 pub(crate) struct Draft {
     count: usize,
     bytes: Vec<u8>,
+    /// Only its first claim may take it past this.
+    most_bytes: usize,
 }
 
 impl Draft {
-    pub fn for_about(claims: usize) -> Self {
-        Self { count: 0, bytes: Vec::with_capacity(claims.min(MAX_CLAIMS) * MAX_ANCHOR_BYTES) }
+    pub fn for_about(claims: usize, most_bytes: usize) -> Self {
+        let bytes = Vec::with_capacity(most_bytes.min(claims.min(MAX_CLAIMS) * MAX_ANCHOR_BYTES));
+        Self { count: 0, bytes, most_bytes }
     }
 
-    /// Whether any claim would still fit in the question.
-    pub fn has_room(&self) -> bool {
-        self.count < MAX_CLAIMS && self.bytes.len() < MAX_QUESTION_BYTES - 2 * MAX_TENANT_CARGO
+    /// Whether any claim with so much cargo would still fit in the question.
+    pub fn has_room(&self, cargo_bytes: usize) -> bool {
+        self.count < MAX_CLAIMS
+            && self.bytes.len() < MAX_QUESTION_BYTES - 2 * MAX_TENANT_CARGO
+            && (self.count == 0 || self.bytes.len() + MAX_ANCHOR_BYTES + cargo_bytes <= self.most_bytes)
     }
 
     pub fn push(&mut self, claim: &Claim) {
@@ -92,7 +97,7 @@ impl Draft {
 
 impl<'a> FromIterator<Claim<'a>> for Claims {
     fn from_iter<I: IntoIterator<Item = Claim<'a>>>(claims: I) -> Self {
-        let mut draft = Draft::for_about(0);
+        let mut draft = Draft::for_about(0, usize::MAX);
         claims.into_iter().for_each(|claim| draft.push(&claim));
         draft.finish()
     }

@@ -6,8 +6,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
 use keelbox_chain::{Digest, Generation, Head, HostName, Owner, Record, TenantId, TenantName};
-use keelbox_machine::Machine;
+use keelbox_machine::{Machine, level::Level};
 use keelbox_seal::LedgerLayout;
 use keelbox_wire::Node;
 use parking_lot::Mutex;
@@ -60,6 +61,7 @@ impl Client {
             directory,
             inquirer,
             thaw,
+            has_withdrawn: false.into(),
             revoked,
             revocations,
             landmarks,
@@ -72,6 +74,13 @@ impl Client {
             hosts: Mutex::default(),
             head_counts: Mutex::default(),
         }))
+    }
+
+    /// From now on the ledger counts this process as gone, and still answers it. Another then speaks for its host.
+    pub fn withdraw(&self) {
+        self.0.around.has_withdrawn.store(true, std::sync::atomic::Ordering::Relaxed);
+        let attended = self.0.groups.iter().enumerate().filter(|(number, _)| self.attends(*number));
+        attended.for_each(|(_, group)| group.request(Request::Relink));
     }
 
     pub fn thaw(&self) -> &Thaw {
@@ -151,6 +160,53 @@ impl Client {
         })
     }
 
+    /// [`head`](Self::head) for a reader that has these fences, none of which is then sent again.
+    pub fn head_knowing(
+        &self,
+        name: &TenantName,
+        known: Vec<Record>,
+    ) -> impl Future<Output = Option<Head>> + Send + use<> {
+        if !self.may_shorten() {
+            return self.head(name).left_future();
+        }
+        let heads = self.read_short(self.group_of(name), known, |known| Read::ShortHead(name.clone(), known));
+        heads.map(|mut heads| heads.pop()).right_future()
+    }
+
+    /// A read stores nothing, so a host that starts need not wait until its disk is marked with the level.
+    fn may_shorten(&self) -> bool {
+        let standing = self.0.around.machine.levels.standing();
+        standing.needed().min(standing.newest) >= Level::NINE
+    }
+
+    fn read_short(
+        &self,
+        group: usize,
+        mut known: Vec<Record>,
+        read: impl FnOnce(Vec<Digest>) -> Read,
+    ) -> BoxFuture<'static, Vec<Head>> {
+        known.truncate(MAX_PAGE_HEADS);
+        let read = read(known.iter().map(Record::hash).collect());
+        let complete = move |answer| match &answer {
+            Answer::ShortHeads(short) => short.complete(&known).ok_or(answer),
+            _ => Err(answer),
+        };
+        self.read(group, read, complete).boxed()
+    }
+
+    /// The parcels of [`head_with_cargo`](Self::head_with_cargo), if that head is this tenant's.
+    pub async fn cargo_of(&self, name: &TenantName, tenant: TenantId) -> Vec<Bytes> {
+        if !self.may_shorten() {
+            let found = self.head_with_cargo(name).await.filter(|(head, _)| head.tenant() == tenant);
+            return found.map(|(_, parcels)| parcels).unwrap_or_default();
+        }
+        let parcels = |answer| match answer {
+            Answer::Cargo(cargo) => Ok(cargo.parcels().iter().map(Bytes::copy_from_slice).collect()),
+            other => Err(other),
+        };
+        self.read(self.group_of(name), Read::Cargo(name.clone(), tenant), parcels).await
+    }
+
     /// [`head`](Self::head) with its parcels, oldest first, for an enclave. An anchor has those of its last slots. A fence
     /// has inherited its own, which after a restore or a reinstatement need not belong to its version. None is verified.
     pub fn head_with_cargo(
@@ -173,19 +229,26 @@ impl Client {
     /// order of their names. Each is linearizable.
     pub async fn heads_of(&self, group: usize, host: &HostName) -> Vec<Head> {
         let mut heads = Vec::new();
-        self.visit_heads_of(group, host, |head| heads.push(head)).await;
+        self.visit_heads_of(group, host, &[], |head| heads.push(head)).await;
         heads
     }
 
-    /// Passes those heads on as they come, since thousands take several round trips.
-    pub async fn visit_heads_of(&self, group: usize, host: &HostName, visit: impl FnMut(Head)) {
-        self.visit_heads(group, Some(host), None, usize::MAX, visit).await;
+    /// Passes those heads on as they come, since thousands take several round trips. The `known` fences, which are in the
+    /// order of their tenants' names, are not sent again.
+    pub async fn visit_heads_of(
+        &self,
+        group: usize,
+        host: &HostName,
+        known: &[Record],
+        visit: impl FnMut(Head),
+    ) {
+        self.visit_heads(group, Some(host), known, None, usize::MAX, visit).await;
     }
 
     /// The first `limit` heads in `group` whose names come after `after`, tombstones included.
     pub async fn list(&self, group: usize, after: Option<&TenantName>, limit: usize) -> Vec<Head> {
         let mut heads = Vec::new();
-        self.visit_heads(group, None, after.cloned(), limit, |head| heads.push(head)).await;
+        self.visit_heads(group, None, &[], after.cloned(), limit, |head| heads.push(head)).await;
         heads
     }
 
@@ -193,6 +256,7 @@ impl Client {
         &self,
         group: usize,
         host: Option<&HostName>,
+        mut known: &[Record],
         mut after: Option<TenantName>,
         mut most: usize,
         mut visit: impl FnMut(Head),
@@ -202,12 +266,23 @@ impl Client {
         let mut count = 0;
         while most > 0 {
             let limit = most.min(page_heads(last_count, count));
-            let read = Read::Heads { host: host.cloned(), after, limit };
-            let page = self.read(group, read, |answer| match answer {
-                Answer::Heads(page) => Ok(page),
-                other => Err(other),
-            });
-            let page = page.await;
+            let page = if let Some(host) = host.filter(|_| self.may_shorten()).cloned() {
+                known = &known[known
+                    .partition_point(|it| it.fence().map(|it| &it.descriptor.name) <= after.as_ref())..];
+                let likely = known.iter().take(limit).cloned().collect();
+                self.read_short(group, likely, |known| Read::ShortHeads { host, after, limit, known }).await
+            } else {
+                let page =
+                    self.read(
+                        group,
+                        Read::Heads { host: host.cloned(), after, limit },
+                        |answer| match answer {
+                            Answer::Heads(page) => Ok(page),
+                            other => Err(other),
+                        },
+                    );
+                page.await
+            };
             most = if page.len() < limit { 0 } else { most - limit };
             after = page.last().map(|head| head.descriptor().name.clone());
             count += page.len();

@@ -7,7 +7,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     future::poll_fn,
     pin::pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll},
 };
 
@@ -40,6 +43,8 @@ pub(crate) struct Surroundings {
     pub directory: Arc<Directory>,
     pub inquirer: Inquirer,
     pub thaw: Thaw,
+    /// Its links no longer say who it is.
+    pub has_withdrawn: AtomicBool,
     pub revoked: watch::Sender<BTreeSet<HostName>>,
     pub revocations: watch::Sender<BTreeMap<HostName, Revocation>>,
     /// For each group.
@@ -67,6 +72,8 @@ pub(crate) enum Request {
     Cancel(Mailbox, Vec<u64>),
     /// Opens the links, on which the group's present addresses come.
     Attend,
+    /// Opens the links afresh.
+    Relink,
 }
 
 pub(crate) struct Group {
@@ -163,6 +170,12 @@ impl Driver<'_> {
             Request::Piped(calls) => self.exchange.pipe(calls),
             Request::Cancel(pipe, numbers) => self.exchange.cancel(|call| call.is_among(&pipe, &numbers)),
             Request::Attend => self.exchange.attend(),
+            Request::Relink => {
+                for (member, link) in self.links.iter_mut().enumerate() {
+                    link.redial();
+                    self.exchange.handle(member, Event::Closed, Instant::now());
+                }
+            }
         }
     }
 
@@ -209,7 +222,10 @@ impl Driver<'_> {
                     }
                 } else if let Event::Opened = event {
                     self.introduced.take_if(|_| is_introduced);
-                    link.send(&ToReplica::Open { presence: self.around.config.presence.clone() });
+                    let presence = self.around.config.presence.clone();
+                    link.send(&ToReplica::Open {
+                        presence: presence.filter(|_| !self.around.has_withdrawn.load(Relaxed)),
+                    });
                     self.decrees_told[member] = self.around.config.presence.as_ref().map(|_| 0);
                     tell_decrees(self.around, link, &mut self.decrees_told[member]);
                 } else if let Event::Message(ToClient::Decrees(decrees)) = &event {
@@ -284,10 +300,10 @@ fn tell_decrees(
 
 /// A timer that is set anew only for an earlier time. One that rings too early costs less than setting it would.
 #[derive(Default)]
-struct Alarm(Option<(Instant, BoxFuture<'static, ()>)>);
+pub(crate) struct Alarm(Option<(Instant, BoxFuture<'static, ()>)>);
 
 impl Alarm {
-    fn has_rung(&mut self, context: &mut Context, at: Option<Instant>) -> bool {
+    pub fn has_rung(&mut self, context: &mut Context, at: Option<Instant>) -> bool {
         if let Some(at) = at.filter(|&at| self.0.as_ref().is_none_or(|(set_for, _)| at < *set_for)) {
             self.0 = Some((at, sleep_until(at).boxed()));
         }

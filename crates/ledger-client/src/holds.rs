@@ -38,6 +38,11 @@ impl Holds {
             && more <= MAX_TENANT_CARGO.saturating_sub(bytes).min(MAX_HOST_CARGO.saturating_sub(self.bytes))
     }
 
+    /// The bytes of a tenant's parcels that have no word.
+    pub fn bytes_of(&self, tenant: TenantId) -> usize {
+        self.tenants.get(&tenant).map_or(0, |it| it.cargo.size())
+    }
+
     pub fn add(&mut self, group: usize, anchor: &Record, parcel: &[u8], word: Slot) {
         let (generation, newest) = (anchor.generation(), anchor.slot());
         let new = || Hold {

@@ -13,7 +13,7 @@ use tokio::{
 
 use crate::{
     Reading,
-    protocol::{Answer, MAX_BATCH_OPS, MAX_BATCHES, Op, Read},
+    protocol::{Answer, MAX_BATCH_OPS, MAX_BATCHES, Op},
 };
 
 /// The most operations under way, which bounds what one link costs the leader.
@@ -117,7 +117,8 @@ impl Outbox {
 
     pub fn next_batch(&mut self, id: u64, at: Instant) -> Vec<Op> {
         let fitting = self.queued.iter().take(MAX_BATCH_OPS);
-        let page = fitting.clone().position(|call| matches!(call.op, Op::Read(Read::Heads { .. })));
+        let page =
+            fitting.clone().position(|call| matches!(&call.op, Op::Read(read) if read.is_page_of_heads()));
         let count = page.map_or(fitting.len(), |position| position + 1);
         let calls: Vec<_> = self.queued.drain(..count).collect();
         let ops = calls.iter().map(|call| call.op.clone()).collect();

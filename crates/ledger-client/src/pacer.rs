@@ -1,7 +1,7 @@
 //! The gap between questions that one link to a witness can take. No I/O.
 //!
 //! The witness asks for a gap by its own load, but cannot see a queue in the network. That shows here, as a path delay
-//! above the least one seen. Twice that queue is a gap too, so that a call waits on average as long here as there. The
+//! above the least one seen, beyond what jitter explains. Twice that queue is a gap too, so that a call waits on average as long here as there. The
 //! longer of the two counts. The time for which the replica held a question is left out, since no pace makes its disk
 //! quicker.
 
@@ -11,6 +11,10 @@ use tokio::time::Instant;
 
 /// The least of this many delays is a queue that stands, and not jitter.
 const STANDING_SAMPLES: usize = 8;
+/// A far path whose delay varies is seldom at its least. So this share of that delay is no queue, and no pace would shorten it.
+const JITTER_SHARE_OF_BASE: u32 = 8;
+/// A path is far from this delay on.
+const FAR: Duration = Duration::from_millis(10);
 /// The path's own delay is the least in the last one or two periods of this length.
 const BASE_PERIOD: Duration = Duration::from_secs(10);
 /// A longer queue is a stall, which no pace mends.
@@ -53,7 +57,9 @@ impl Pacer {
         self.recent[self.samples % STANDING_SAMPLES] = delay;
         self.samples += 1;
         let standing = self.recent.into_iter().min().unwrap_or_default();
-        let queue = standing.saturating_sub(self.base[0].min(self.base[1]));
+        let base = self.base[0].min(self.base[1]);
+        let jitter = if self.is_far() { base / JITTER_SHARE_OF_BASE } else { Duration::ZERO };
+        let queue = standing.saturating_sub(base + jitter);
         let weight = (now - std::mem::replace(&mut self.noted, now)).div_duration_f64(SETTLING).min(1.0);
         self.gap = self.gap.mul_f64(1.0 - weight) + (queue * 2).min(MAX_GAP).mul_f64(weight);
     }
@@ -61,6 +67,10 @@ impl Pacer {
     /// The path's own delay. `None` before the first answer.
     pub fn base(&self) -> Option<Duration> {
         (self.samples > 0).then(|| self.base[0].min(self.base[1]))
+    }
+
+    pub fn is_far(&self) -> bool {
+        self.base() >= Some(FAR)
     }
 
     /// The path has been shown to take this long with no queue.
@@ -97,7 +107,8 @@ mod tests {
             pacer.gap().as_secs_f64() * 1e3
         };
         assert_eq!(gap_after(&[30, 45, 33, 90], 200), 0.0, "jitter");
-        assert!((3.9..=4.0).contains(&gap_after(&[32, 40], 400)), "a queue of 2 ms");
+        assert_eq!(gap_after(&[33, 35, 34], 400), 0.0, "jitter that is never absent");
+        assert!((4.4..=4.5).contains(&gap_after(&[36, 44], 400)), "a queue of 2.25 ms beyond that");
         assert!(gap_after(&[30], 400) < 0.1, "it has drained");
         assert!(gap_after(&[80], 10) < 1.0, "a burst");
         assert!((14.7..=15.0).contains(&gap_after(&[80], 400)));

@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 pub use crate::members::Members;
 use crate::{
     About, Account, ArchiveBook, ArchiveId, ArchiveNote, ArchiveRegister, Billed, Build, Cargo, DrainTurn,
-    ForceId, Forcing, HostBook, Inventory, Landmark, LedgerTime, Order, Reading, RegisterNote, Roll, StartId,
-    Starts, directory::Whereabouts,
+    ForceId, Forcing, HostBook, Inventory, Landmark, LedgerTime, Order, Reading, RegisterNote, Roll,
+    ShortHeads, StartId, Starts, directory::Whereabouts,
 };
 
 /// The service that carries batches.
@@ -250,7 +250,7 @@ pub enum Lane {
 }
 
 /// What a witness says to one message.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Testimony {
     /// As of after the sync.
     pub starts: Starts,
@@ -516,6 +516,23 @@ pub enum Read {
     Mustered(HostName),
     /// From level 9 on.
     ArchiveRegister,
+    /// From level 9 on. `Head`, for a reader that has the fences with these hashes.
+    ShortHead(TenantName, Vec<Digest>),
+    /// From level 9 on. The same for a page of `Heads`.
+    ShortHeads {
+        host: HostName,
+        after: Option<TenantName>,
+        limit: usize,
+        known: Vec<Digest>,
+    },
+    /// From level 9 on. Only the cargo of `HeadWithCargo`, and none if that head is another tenant's.
+    Cargo(TenantName, TenantId),
+}
+
+impl Read {
+    pub fn is_page_of_heads(&self) -> bool {
+        matches!(self, Self::Heads { .. } | Self::ShortHeads { .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -544,6 +561,8 @@ pub enum Answer {
     Accounts(Vec<Account>),
     Roll(Box<Roll>),
     ArchiveRegister(Box<ArchiveRegister>),
+    ShortHeads(ShortHeads),
+    Cargo(Cargo),
 }
 
 /// The two kinds of locked history, each with its own retention.

@@ -30,5 +30,5 @@ pub use standings::{Standing, Standings};
 pub use state::{Change, Command, State};
 pub use store::has_every_frame;
 pub use timeline::Timeline;
-pub use witness::{Anchors, Collected, Collection, Heard, Witness};
+pub use witness::{Anchors, Collected, Collection, Heard, Sender, Witness};
 pub use writer::Writer;

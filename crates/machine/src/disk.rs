@@ -72,6 +72,9 @@ pub trait File: Send + Sync + 'static {
     fn size(&self) -> io::Result<u64>;
     fn truncate(&self, size: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Starts to write what is unsynced, so that the syncs of many files can share one commit of the filesystem's
+    /// journal. It makes nothing durable, and a failure is left for the sync to report.
+    fn start_sync(&self) {}
     /// Sets blocks aside for later writes to these bytes, if the filesystem can. Nothing that can be read changes.
     fn reserve(&self, offset: u64, len: u64);
     /// Keeps the append of these bytes from taking more blocks than they need. Nothing that can be read changes.

@@ -10,7 +10,10 @@ use std::{
     os::{fd::AsRawFd, unix::fs::FileExt},
 };
 
-use rustix::fs::{Advice, AtFlags, Mode, OFlags, StatxFlags};
+use rustix::{
+    fs::{Advice, AtFlags, Mode, OFlags, StatxFlags},
+    io::Errno,
+};
 
 use crate::{File, is_bad_block};
 
@@ -23,6 +26,11 @@ const BLOCK_BYTES: u64 = 4096;
 const WRITE_TRIES: usize = 64;
 const XFS_MAGIC: u32 = 0x5846_5342;
 
+/// Only such files have seals. `fstatfs` would tell too, but on FUSE or NFS it waits for the server.
+fn is_in_memory(file: &fs::File) -> bool {
+    rustix::fs::fcntl_get_seals(file).is_ok()
+}
+
 impl File for fs::File {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         match self.read_exact_at(buffer, offset) {
@@ -33,7 +41,11 @@ impl File for fs::File {
 
     fn read_without_waiting(&self, buffer: &mut [u8], offset: u64) -> bool {
         let (len, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
-        rustix::io::preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, flags) == Ok(len)
+        match rustix::io::preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, flags) {
+            // tmpfs refuses the flag, though it has no disk to wait for.
+            Err(Errno::OPNOTSUPP) if is_in_memory(self) => rustix::io::pread(self, buffer, offset) == Ok(len),
+            read => read == Ok(len),
+        }
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
@@ -67,6 +79,12 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn start_sync(&self) {
+        // SAFETY: the call takes no pointer. With no flag that waits, it does not use up the report of a failure.
+        #[allow(unsafe_code)]
+        let _ = unsafe { libc::sync_file_range(self.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
     }
 
     fn reserve(&self, offset: u64, len: u64) {
@@ -151,4 +169,18 @@ fn read_past_cache(file: &fs::File, buffer: &mut [u8], offset: u64) -> io::Resul
     }
     buffer.copy_from_slice(&blocks[skipped..][..buffer.len()]);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_in_memory_is_read_without_waiting() {
+        let (file, mut buffer) = (tempfile::tempfile_in("/dev/shm").unwrap(), [0; 3]);
+        File::write_at(&file, b"abcd", 0).unwrap();
+        assert!(file.read_without_waiting(&mut buffer, 1));
+        assert_eq!(&buffer, b"bcd");
+        assert!(!file.read_without_waiting(&mut buffer, 2));
+    }
 }

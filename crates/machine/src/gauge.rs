@@ -12,12 +12,18 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{Disk, File, Open, Space, is_out_of_space};
 
 /// What the calls to one disk have shown.
 #[derive(Default)]
-pub struct Gauge(Mutex<State>);
+pub struct Gauge(Mutex<State>, Option<Box<ReadTimer>>);
+
+type ReadTimer = dyn Fn(Instant) + Send + Sync;
+
+/// A read of no more than this takes as long as the disk's queue does.
+const SHORT_READ_BYTES: u64 = 32 << 10;
 
 #[derive(Default)]
 struct State {
@@ -56,6 +62,11 @@ impl Load {
 }
 
 impl Gauge {
+    /// `ended` is called at the end of each short read, with when that began.
+    pub fn timing_short_reads(ended: impl Fn(Instant) + Send + Sync + 'static) -> Self {
+        Self(Mutex::default(), Some(Box::new(ended)))
+    }
+
     /// `disk`, with every call to it and to its files watched.
     pub fn watch(self: &Arc<Self>, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
         Arc::new(WatchedDisk { disk, gauge: self.clone() })
@@ -193,7 +204,11 @@ impl File for WatchedFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let bytes = buffer.len() as u64;
         let load_bytes = if self.is_paced { 0 } else { bytes };
-        self.gauge.call_with_load(self.path.clone(), bytes, load_bytes, || self.file.read_at(buffer, offset))
+        let began = Instant::now();
+        self.gauge
+            .call_with_load(self.path.clone(), bytes, load_bytes, || self.file.read_at(buffer, offset))?;
+        self.gauge.1.iter().filter(|_| bytes <= SHORT_READ_BYTES).for_each(|ended| ended(began));
+        Ok(())
     }
 
     fn read_without_waiting(&self, buffer: &mut [u8], offset: u64) -> bool {
@@ -219,6 +234,13 @@ impl File for WatchedFile {
         self.gauge.call(self.path.clone(), bytes, || self.file.sync())?;
         self.gauge.0.lock().synced_bytes += bytes;
         Ok(())
+    }
+
+    fn start_sync(&self) {
+        let _ = self.gauge.call(self.path.clone(), 0, || {
+            self.file.start_sync();
+            Ok(())
+        });
     }
 
     fn reserve(&self, offset: u64, len: u64) {

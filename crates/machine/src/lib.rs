@@ -8,6 +8,7 @@ mod btrfs;
 mod cache;
 mod clock;
 mod crew;
+mod dial;
 mod disk;
 mod drive;
 mod file;

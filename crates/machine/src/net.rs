@@ -1,6 +1,6 @@
 //! The network: byte streams between `host:port` addresses.
 
-use std::{io, net::IpAddr};
+use std::{io, net::IpAddr, os::fd::BorrowedFd};
 
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -33,4 +33,8 @@ pub trait Listener: Send + Sync + 'static {
     fn address(&self) -> String;
     /// Says that the connections to come are links between nodes, like those that [`Net::connect`] makes.
     fn tune_for_links(&self) {}
+    /// The operating system's socket, if it is one.
+    fn socket(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
 }

@@ -3,8 +3,8 @@
 
 use std::{
     io,
-    net::IpAddr,
-    os::fd::{AsFd, AsRawFd},
+    net::{IpAddr, SocketAddr},
+    os::fd::{AsFd, AsRawFd, BorrowedFd},
     time::{Duration, SystemTime},
 };
 
@@ -15,7 +15,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Listener, Net, Stream, System, loops, names::resolve, reactor};
+use crate::{Listener, Net, Stream, System, dial::first_to_connect, loops, names::resolve, reactor};
 
 /// Connections that may wait for `accept`: a restarted host's clients all come back at once.
 const BACKLOG_CONNECTIONS: u32 = 4096;
@@ -72,7 +72,7 @@ impl Net for Os {
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
         async move {
             let address = *resolve(address).await?.first().ok_or(io::ErrorKind::NotFound)?;
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            let socket = socket_for(address)?;
             socket.set_reuseaddr(true)?;
             retransmit_after(&socket, CLIENT_RETRANSMISSION);
             socket.bind(address)?;
@@ -83,9 +83,12 @@ impl Net for Os {
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         async move {
-            let stream = TcpStream::connect(&resolve(address).await?[..]).await?;
-            unpaced(&stream);
-            undelayed(stream)
+            let attempt = |address| async move {
+                let socket = socket_for(address)?;
+                unpaced(&socket);
+                socket.connect(address).await
+            };
+            undelayed(first_to_connect(resolve(address).await?, attempt).await?)
         }
         .boxed()
     }
@@ -111,10 +114,20 @@ impl Listener for TcpListener {
     fn tune_for_links(&self) {
         unpaced(self);
     }
+
+    fn socket(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.as_fd())
+    }
+}
+
+fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
 
 /// BBR paces a link at the rate that it has seen, and throttles it every ten seconds to measure the path. Both
 /// hold back a burst of small messages. Reno does neither, and every process may choose it.
+///
+/// The socket must not be connected yet. One that has begun with BBR stays paced, whatever it changes to.
 fn unpaced(socket: impl AsFd) {
     // Only the tail of the wait depends on it.
     let _ = sockopt::set_tcp_congestion(&socket, "reno");

@@ -37,6 +37,13 @@ pub enum Bug {
     HeadReadCollectsNothing,
     WitnessAnswersBeforeSync,
     WitnessesTellNoTime,
+    /// A late answer counts for the question that was asked last.
+    AnswerCountsForNewestQuestion,
+    RepeatedAnswerCountsTwice,
+    /// A witness's second answer adds to what it has vouched for, under the starts and the time of its first.
+    RepeatedAnswersAreMerged,
+    /// A majority's time is dated by the last copy of its question.
+    RepeatDatesTheTime,
     OneReplicaTellsTheTime,
     LateIsFinal,
     AckBeforePublication,
@@ -114,6 +121,7 @@ const HAS_SWITCH: bool = cfg!(feature = "planted-bugs");
 
 thread_local! {
     static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+    static UNRULY_PERCENT: std::cell::Cell<u8> = const { std::cell::Cell::new(0) };
 }
 
 /// Switches a bug on for this thread, which is the whole of a simulated fleet.
@@ -128,4 +136,16 @@ pub fn plant(bug: Option<Bug>) {
 #[inline]
 pub fn is_on(bug: Bug) -> bool {
     HAS_SWITCH && PLANTED.get() == Some(bug)
+}
+
+/// Makes the carriers to witnesses that this thread opens from now on lose, repeat and delay so many of their messages.
+/// That is no bug, since any carrier may.
+pub fn make_carriers_unruly(percent: u8) {
+    assert!(percent == 0 || HAS_SWITCH, "unruly carriers need the feature keelbox-machine/planted-bugs");
+    UNRULY_PERCENT.set(percent);
+}
+
+#[inline]
+pub fn unruly_percent() -> u8 {
+    if HAS_SWITCH { UNRULY_PERCENT.get() } else { 0 }
 }

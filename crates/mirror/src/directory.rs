@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, io, time::Duration};
 
 use futures::future::join_all;
-use keelbox_chain::{HostName, Owner};
+use keelbox_chain::{Digest, Generation, HostName, Owner, TenantId};
 use keelbox_ledger_client::{Client, protocol::FIRST_GROUP};
 use keelbox_machine::Backoff;
 use keelbox_seal::{Peer, Role};
@@ -26,6 +26,7 @@ const LOOK_UP_GAP: Backoff = Backoff::new(Duration::from_millis(100), LONGEST_GA
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 /// How long a caller waits for the address of a host that is not known yet.
 const UNKNOWN_HOST_WAIT: Duration = Duration::from_millis(250);
+const MEETING_DEADLINE: Duration = Duration::from_secs(2);
 
 pub(crate) type BulkClient = rpc::Client<Request, Response>;
 
@@ -112,6 +113,12 @@ impl Directory {
     pub async fn call(&self, host: &HostName, request: Request, deadline: Duration) -> Option<Response> {
         let call = self.link(&self.bulk, host).await?.call(request, deadline);
         call.await.inspect_err(|_| self.doubt()).ok()
+    }
+
+    /// Callers share the one link, on which any question will do.
+    pub async fn meet(&self, host: &HostName) {
+        let nobody = Generation { number: 0, fence: Digest::ZERO };
+        self.call(host, Request::IsWhole(TenantId([0; 16]), nobody), MEETING_DEADLINE).await;
     }
 
     /// The one of `links` that leads to `host`, if its address is known.

@@ -210,9 +210,8 @@ impl Healer {
     ) -> Result<(), HealError> {
         let mut liars = Vec::new();
         while want.offset < want.end {
-            if paced {
-                self.host.incoming.take((want.end - want.offset).min(PIECE_BYTES)).await;
-            }
+            let bytes = (want.end - want.offset).min(PIECE_BYTES);
+            let _turn = if paced { Some(self.host.turn_to_take(bytes).await) } else { None };
             let _piece = self.pieces.acquire().await;
             let (source, chunk) = self.read(head, want, &liars).await?;
             let (end, target) = (chunk.end(), folder.clone());

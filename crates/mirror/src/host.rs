@@ -7,11 +7,11 @@ use std::{
 };
 
 use futures::FutureExt;
-use keelbox_chain::{Head, HostName, Owner, SegmentId, TenantId, TenantName};
+use keelbox_chain::{Head, HostName, Lineage, Owner, SegmentId, TenantId, TenantName};
 use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
-use keelbox_seal::FleetKey;
-use keelbox_store::{Folder, Log};
+use keelbox_seal::{Keyring, TenantKey};
+use keelbox_store::{Folder, Log, Turn, Work};
 use keelbox_wire::Node;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -43,8 +43,8 @@ pub(crate) struct Host {
     pub heads: Arc<HeadsFile>,
     pub lenders: Lenders,
     pub metrics: Metrics,
-    pub outgoing: Pace,
-    pub incoming: Pace,
+    outgoing: Pace,
+    incoming: Pace,
     pub comparisons: Comparisons,
     /// Heads that have superseded generations of this host, until the enclave takes them.
     pub successors: Mutex<Vec<Head>>,
@@ -54,7 +54,7 @@ pub(crate) struct Host {
     pub written: Mutex<BTreeSet<TenantName>>,
     /// The zones of the hosts that have one, as placement last read them.
     pub zones: Mutex<BTreeMap<HostName, String>>,
-    pub keys: FleetKey,
+    pub keys: Keyring,
     /// Tenants of which the disk may have something that is no longer needed.
     pub suspects: watch::Sender<BTreeSet<(TenantName, TenantId)>>,
     /// The names whose folders may have commits that show a ledger which has gone back.
@@ -69,7 +69,7 @@ impl Host {
         node: Node,
         ledger: Client,
         log: Log,
-        keys: FleetKey,
+        keys: Keyring,
         me: Owner,
         registry: &mut Registry,
     ) -> Arc<Self> {
@@ -95,16 +95,47 @@ impl Host {
             keys,
             stopped: CancellationToken::new(),
         });
-        host.heads.keep_memos_of(&host.ledger, &host.me.host);
+        host.heads.keep_memos_of(&host.ledger);
         let shared = host.clone();
         host.spawn(async move { shared.directory.follow(&shared.ledger).await });
         host
     }
 
-    /// The folder of the tenant that `head` is of, unless its key is not this fleet's.
+    /// Waits until `bytes` that no write is waiting for may be read for another host.
+    pub async fn turn_to_give(&self, bytes: u64) -> Turn {
+        self.outgoing.take(bytes).await;
+        self.log.store().budget().turn(Work::Refill).await
+    }
+
+    /// The same, to store them.
+    pub async fn turn_to_take(&self, bytes: u64) -> Turn {
+        self.incoming.take(bytes).await;
+        self.log.store().budget().turn(Work::Refill).await
+    }
+
+    /// A ledger that has gone back may have lost the fence with this host's box, which is then among the heads that it has seen.
+    pub fn key_of(&self, head: &Head) -> Result<TenantKey, keelbox_seal::Error> {
+        self.keys.key_of(head).or_else(|_| {
+            let seen = self.heads.seen.of_tenant(&head.descriptor().name, head.tenant());
+            seen.iter().for_each(|it| drop(self.keys.key_of(it.head())));
+            self.keys.key_of(head)
+        })
+    }
+
+    /// All the keys that this host has of `head`'s tenant, with those of later heads and of other branches that it has seen.
+    pub fn keys_for_reading(&self, head: &Head) -> Result<TenantKey, keelbox_seal::Error> {
+        let (name, has_key) = (&head.descriptor().name, self.keys.key_of(head).is_ok());
+        let seen = self.heads.seen.of_tenant(name, head.tenant());
+        let telling =
+            seen.iter().map(Lineage::head).filter(|it| !has_key || it.descriptor().later_key().is_some());
+        telling.for_each(|it| drop(self.keys.keys_for_reading(it)));
+        self.keys.keys_for_reading(head)
+    }
+
+    /// The folder of the tenant that `head` is of, if this host has any of its keys.
     pub fn folder(&self, head: &Head) -> Option<Folder> {
         let descriptor = head.descriptor();
-        let key = self.keys.key_of(head).ok()?;
+        let key = self.keys_for_reading(head).ok()?;
         Some(self.log.store().folder(&descriptor.name, head.tenant(), &key))
     }
 

@@ -29,7 +29,7 @@ pub use host::refill_time;
 use keelbox_chain::{Head, HostName, Owner, SegmentId, TenantId, TenantName};
 use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
-use keelbox_seal::{FleetKey, Label, Role};
+use keelbox_seal::{Keyring, Label, Role, TenantKey};
 use keelbox_store::{Extent, Folder, Log, Mismatch};
 use keelbox_wire::{Node, Services};
 pub use pair::Heartbeats;
@@ -80,7 +80,7 @@ impl Mirrors {
         node: Node,
         ledger: Client,
         log: Log,
-        keys: FleetKey,
+        keys: Keyring,
         me: Owner,
         registry: &mut Registry,
     ) -> Self {
@@ -262,8 +262,8 @@ impl Mirrors {
     }
 
     /// Waits for the turn of `bytes` that are read from disk for no client. They share the pace of refills.
-    pub async fn pace_reading(&self, bytes: u64) {
-        self.host.outgoing.take(bytes).await;
+    pub async fn turn_to_read(&self, bytes: u64) -> keelbox_store::Turn {
+        self.host.turn_to_give(bytes).await
     }
 
     /// Starts shipping a generation whose fence is `head`. `needs` is what the head's version needs.
@@ -349,6 +349,30 @@ impl Mirrors {
     /// The heartbeats of the process of `host` that listens at `address`. It always dials, so an error tells of that port.
     pub async fn listen_to(&self, host: &HostName, address: &str) -> io::Result<Heartbeats> {
         self.pairs.connect(host, address).await.map(Heartbeats::new)
+    }
+
+    /// Opens a link to `host`, so that the node learns its key.
+    pub async fn meet(&self, host: &HostName) {
+        self.host.directory.meet(host).await;
+    }
+
+    /// The tenant's key, by this head or any that was seen here.
+    pub fn key_of(&self, head: &Head) -> Result<TenantKey, keelbox_seal::Error> {
+        self.host.key_of(head)
+    }
+
+    /// All that this host has of the tenant's keys, which may be more than `head`'s, or fewer.
+    pub fn keys_for_reading(&self, head: &Head) -> Result<TenantKey, keelbox_seal::Error> {
+        self.host.keys_for_reading(head)
+    }
+
+    /// Makes the fence durable that has brought the key of `head`, which has been seen here.
+    pub async fn save_key(&self, head: &Head) -> io::Result<()> {
+        if head.descriptor().later_key().is_none() {
+            return Ok(());
+        }
+        let (heads, tenant) = (self.host.heads.clone(), head.tenant());
+        self.host.machine.blocking(move || heads.save_new_holders(tenant)).await
     }
 
     /// Where `host` was last known to listen, if the ledger or a head has said.

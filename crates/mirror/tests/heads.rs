@@ -6,18 +6,18 @@ use keelbox_chain::{FenceKind, Head, Lineage};
 use keelbox_machine::{Disk, Open, memory::MemoryDisk};
 use keelbox_mirror::HeadsFile;
 use keelbox_region::{Config, Store};
-use keelbox_seal::FleetKey;
+use keelbox_seal::Keyring;
 
 const FILE: &str = "/disk/heads";
 
-fn disk_with(golden: &[u8]) -> (MemoryDisk, FleetKey) {
+fn disk_with(golden: &[u8]) -> (MemoryDisk, Keyring) {
     let (disk, (keys, file)) = (MemoryDisk::new(0), postcard::take_from_bytes(golden).unwrap());
     disk.create_dir(Path::new("/disk/tenants")).unwrap();
     disk.open(Path::new(FILE), Open::OrCreate).unwrap().write_at(file, 0).unwrap();
-    (disk, keys)
+    (disk, Keyring::from_bytes(keys, "host"))
 }
 
-fn load(disk: &MemoryDisk, keys: &FleetKey) -> Arc<HeadsFile> {
+fn load(disk: &MemoryDisk, keys: &Keyring) -> Arc<HeadsFile> {
     let store = Store::new(disk.machine(), Path::new("/disk"), Config::default());
     store.check_space();
     let file = HeadsFile::new(store.files(), keys.clone());

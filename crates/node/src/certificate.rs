@@ -80,7 +80,7 @@ impl Keeper {
         let (env, expiry) = (enclave.env(), Gauge::default());
         let help = "When the public certificate that this host shows expires, or 0 if it has none";
         registry.register("certificate_expiry_timestamp_seconds", help, expiry.clone());
-        let key = env.keys.host_key(KEY_CONTEXT, &env.me.host);
+        let key = env.keys.own_key(KEY_CONTEXT);
         let shown =
             ShownCertificates { own: certificates.own().into(), is_saved: true, ..Default::default() };
         let keeper = Arc::new(Self {
@@ -97,7 +97,7 @@ impl Keeper {
             rpc::serve(link, move |order| keeper.clone().obey(order, caller.clone()))
         });
         let running = keeper.clone();
-        tokio::spawn(async move { tokio::join!(running.keep_saved(), running.keep_up()) });
+        env.succession.spawn(async move { _ = tokio::join!(running.keep_saved(), running.keep_up()) });
         keeper
     }
 

@@ -9,12 +9,12 @@ use keelbox_machine::{
     planted::{self, Bug},
 };
 use keelbox_region::Store;
-use keelbox_seal::{FleetKey, Label};
+use keelbox_seal::{Keyring, Label};
 use keelbox_store::Log;
 
 /// Blocking. Fails, having changed nothing, on the disk of another node or fleet. A disk with no copies is labelled now,
 /// and one from an earlier release once its copies prove to be this host's.
-pub(crate) fn claim(machine: Machine, dir: &Path, label: &Label, keys: &FleetKey) -> io::Result<()> {
+pub(crate) fn claim(machine: Machine, dir: &Path, label: &Label, keys: &Keyring) -> io::Result<()> {
     if check(machine.clone(), dir, label, keys)? == Found::Empty {
         // A full or failing disk gets its label later.
         drop(label.put_on(&*machine.disk, dir));
@@ -29,7 +29,7 @@ pub(crate) enum Found {
 }
 
 /// Blocking. Fails on the disk of another node or fleet, or of a later level. Changes nothing.
-pub(crate) fn check(machine: Machine, dir: &Path, label: &Label, keys: &FleetKey) -> io::Result<Found> {
+pub(crate) fn check(machine: Machine, dir: &Path, label: &Label, keys: &Keyring) -> io::Result<Found> {
     mark::check(&machine, dir)?;
     if planted::is_on(Bug::EveryDiskIsOwn) || label.is_on(&*machine.disk, dir)? {
         return Ok(Found::Usable);
@@ -42,17 +42,17 @@ pub(crate) fn check(machine: Machine, dir: &Path, label: &Label, keys: &FleetKey
     let names = store.tenants();
     // A start would take another fleet's heads, and a log that names no fleet, for damaged ones, and replace them.
     let (mut own, mut foreign) = (BTreeSet::new(), BTreeSet::new());
-    let mut try_key = |tenant: TenantId, sealed: &[u8]| {
-        if keys.unseal_key(tenant, sealed).is_ok() { &mut own } else { &mut foreign }.insert(tenant);
+    let mut sort = |tenant: TenantId, is_own: bool| {
+        if is_own { &mut own } else { &mut foreign }.insert(tenant);
     };
     let mut has_log = false;
     Log::sealed_keys(&store, |tenant, sealed| {
         has_log = true;
-        try_key(tenant, sealed);
+        sort(tenant, keys.unseal_key(tenant, sealed).is_ok());
     });
     for (lineage, _) in keelbox_mirror::saved_heads(&store).unwrap_or_default() {
         if lineage.head().verify().is_ok() {
-            try_key(lineage.head().tenant(), &lineage.head().descriptor().sealed_key);
+            sort(lineage.head().tenant(), keys.is_of_fleet(lineage.head()));
         }
     }
     // Copies that no head explains may be this host's, on a disk that another fleet has once run on.

@@ -4,16 +4,18 @@ mod admin;
 mod certificate;
 mod disk;
 pub mod enclave;
+mod huge_pages;
 mod log;
 pub mod monitor;
 pub mod process;
 mod quantity;
+pub mod reload;
 
 use std::{collections::BTreeMap, io, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use keelbox_enclave::{Config, Enclave};
-use keelbox_machine::{Disk, Drive, Listener, Machine, level::mark};
+use keelbox_machine::{Disk, Drive, Listener, Machine, Net, level::mark};
 use keelbox_placement::Placer;
 use keelbox_seal::{Bundle, Label, PlatformKey, Role};
 use keelbox_wire::Services;
@@ -44,7 +46,7 @@ async fn start_with<T>(
     more: impl FnOnce(&Enclave, &mut Services, &mut Registry) -> T,
 ) -> io::Result<(Enclave, (Placer, T))> {
     let (disk, label) = (config.disk.clone(), Label::of(&config.bundle.identity));
-    if let Some(keys) = config.bundle.fleet_key.clone() {
+    if let Some(keys) = config.bundle.keyring() {
         let (os, disk, label) = (machine.clone(), disk.clone(), label.clone());
         machine.blocking(move || disk::claim(os, &disk, &label, &keys)).await?;
     }
@@ -85,7 +87,7 @@ pub struct Files {
 impl Files {
     /// The node's drive, and a future that ends with the cause once `disk` is no longer that node's.
     pub fn drive(&self, bundle: &Bundle) -> Result<(Arc<Drive>, impl Future<Output = io::Error> + use<>)> {
-        let (dir, label, keys) = (self.disk.clone(), Label::of(&bundle.identity), bundle.fleet_key.clone());
+        let (dir, label, keys) = (self.disk.clone(), Label::of(&bundle.identity), bundle.keyring());
         let glance = {
             let (dir, label) = (dir.clone(), label.clone());
             move |disk: &dyn Disk| label.is_on(disk, &dir).map(drop)
@@ -182,12 +184,11 @@ pub fn registry(bundle: &Bundle) -> Registry {
     registry
 }
 
-async fn listen(flag: &str, address: &str) -> Result<Box<dyn Listener>> {
-    Machine::os().net.listen(address).await.with_context(|| format!("cannot listen on {flag} {address}"))
-}
-
-pub async fn listen_if_given(flag: &str, address: &Option<String>) -> Result<Option<Box<dyn Listener>>> {
-    futures::future::OptionFuture::from(address.as_ref().map(|address| listen(flag, address)))
-        .await
-        .transpose()
+pub async fn listen_if_given(
+    net: &dyn Net,
+    flag: &str,
+    address: &Option<String>,
+) -> Result<Option<Box<dyn Listener>>> {
+    let Some(address) = address else { return Ok(None) };
+    net.listen(address).await.map(Some).with_context(|| format!("cannot listen on {flag} {address}"))
 }

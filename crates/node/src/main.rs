@@ -1,4 +1,4 @@
-//! The enclave alone, for an image that should hold as little trusted code as it can.
+//! The enclave alone, with as little trusted code as it can have. Hosts' units run it.
 
 use std::process::ExitCode;
 

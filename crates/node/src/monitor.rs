@@ -17,6 +17,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use keelbox_machine::Listener;
 use prometheus_client::{encoding::text::encode, registry::Registry};
 use rustls::ServerConfig;
+use tokio_util::sync::CancellationToken;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const WRONG_PORT: &str =
@@ -25,11 +26,12 @@ const MAX_REQUEST_BYTES: usize = 16 << 10;
 const IDLE_LIMIT: Duration = Duration::from_secs(90);
 
 /// `health` says why the node should get no clients, if there is a reason. Otherwise it gives any lesser
-/// trouble, a line each.
+/// trouble, a line each. Its connections are closed once it is `replaced`, so that their clients reach the successor.
 pub async fn serve(
     listener: Option<Box<dyn Listener>>,
     tls: Arc<ServerConfig>,
     registry: Registry,
+    replaced: CancellationToken,
     health: impl Fn() -> Result<String, String> + Send + Sync + 'static,
 ) {
     let Some(listener) = listener else { return };
@@ -51,7 +53,7 @@ pub async fn serve(
     });
     // Nobody logs in here, so every connection counts against the cap on strangers.
     keelbox_wire::accept_clients(listener, tls, keelbox_wire::Limits::default(), move |stream, admission| {
-        let answer = answer.clone();
+        let (answer, replaced) = (answer.clone(), replaced.clone());
         async move {
             let service = hyper::service::service_fn(|request| {
                 std::future::ready(Ok::<_, Infallible>(answer(request)))
@@ -60,7 +62,11 @@ pub async fn serve(
             http.timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT).max_buf_size(MAX_REQUEST_BYTES);
             // S3 clients set their clocks by the `Date` of an error, and this one would be the host's.
             http.auto_date_header(false);
-            let _ = http.serve_connection(TokioIo::new(stream), service).await;
+            let mut served = std::pin::pin!(http.serve_connection(TokioIo::new(stream), service));
+            if replaced.run_until_cancelled(&mut served).await.is_none() {
+                served.as_mut().graceful_shutdown();
+                let _ = served.await;
+            }
             drop(admission);
         }
     })

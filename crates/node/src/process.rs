@@ -12,7 +12,7 @@ use std::{
 use anyhow::Result;
 use keelbox_machine::{LIFELINE, level::Outdated, runtime_with_crew};
 pub use keelbox_script::enable_scripts;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
 use tokio::{
     io::AsyncReadExt,
     net::unix::pipe,
@@ -27,12 +27,12 @@ const MAX_BLOCKING_THREADS: usize = 512;
 
 /// jemalloc reads its settings from this symbol. Freed memory counts toward the enclave's cap until it is reused or given
 /// back. Few arenas make the first likelier, and a short decay makes the second quick. An idle thread keeps its cache, so
-/// those hold only small blocks.
+/// those hold only small blocks. Its only huge pages are [a fixed run](crate::huge_pages).
 // SAFETY: jemalloc declares the symbol as a pointer to a C string, and defines it only weakly.
 #[allow(unsafe_code)]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 #[used]
-static ALLOCATOR_SETTINGS: &[u8; 45] = b"narenas:8,dirty_decay_ms:250,tcache_max:4096\0";
+static ALLOCATOR_SETTINGS: &[u8; 55] = b"narenas:8,dirty_decay_ms:250,tcache_max:4096,thp:never\0";
 
 /// A failure that starting the node again cannot mend.
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +49,7 @@ impl Final {
 pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ! {
     enable_scripts();
     // With huge pages, each short-lived disk thread pins megabytes, and zeroing them stalls commits.
+    // Only `enclave::run` allows them again, for its fixed run.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     // The usual limit of 1,024 is less than one host's connections.
     let limit = getrlimit(Resource::Nofile);
@@ -67,6 +68,14 @@ pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ! {
         log::say_last(&format!("error: {error:#}\n"));
         if is_final(&error) { Final::STATUS.into() } else { ExitCode::FAILURE }
     }))
+}
+
+/// From now on a crash leaves no core file, and only root can trace this process or read its memory. Call it before
+/// unsealing anything: a dump would put every key on the host's disk.
+pub fn conceal_memory() -> io::Result<()> {
+    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    // The kernel resets that flag in a program that this one starts, but keeps the limit.
+    Ok(setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?)
 }
 
 fn is_final(error: &anyhow::Error) -> bool {

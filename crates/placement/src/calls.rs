@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelbox_chain::{Generation, Head, HostName, Label, Placement, RunId, TenantId, TenantName, Version};
-use keelbox_seal::{Peer, Role};
+use keelbox_seal::{KeyBox, MoveOrder, Peer, Role};
 use keelbox_wire::rpc;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ pub(crate) enum Request {
     Book(TenantName, u64),
     /// To a holder: take this tenant.
     Adopt(Offer),
-    /// To an owner: an operator wants the tenant on that host, if this generation is still the newest.
+    /// To an owner, at level 8: an operator wants the tenant on that host, if this generation is still the newest.
     HandOver(TenantName, HostName, Generation),
     /// To a mirror: a client cannot reach this tenant's owner.
     Notice(TenantName),
@@ -34,6 +34,10 @@ pub(crate) enum Request {
     HandOverFor(TenantName, HostName, Generation, Label),
     /// To a whole holder: an offer of this tenant is about to come. The answer is `Verified`.
     Prepare(TenantName, TenantId),
+    /// Level 9, in place of `HandOver`.
+    HandOverBy(TenantName, HostName, Generation, MoveOrder),
+    /// Level 9. To a host that is about to be sent a restored version, and has no box yet. The answer is `Verified`.
+    Borrow(Head, KeyBox),
 }
 
 impl Request {
@@ -88,7 +92,7 @@ pub(crate) struct Status {
     pub leaving: bool,
     /// For how long this process has run.
     pub age: Duration,
-    /// For how long it has been willing, and had no trouble with its disk or the ledger.
+    /// For how long it has been willing, and had no trouble with its disk or the ledger. It counts for less after a relapse.
     pub well_for: Duration,
     /// How long its log usually takes to sync. Zero if it has not synced lately.
     pub disk_lag: Duration,
@@ -122,10 +126,13 @@ impl Placer {
             Request::Adopt(offer) => Response::Fenced(self.adopt(offer, None).await),
             Request::AdoptFor(offer, label) => Response::Fenced(self.adopt(offer, Some(&label)).await),
             Request::HandOver(name, to, generation) => {
-                Response::Fenced(self.hand_over_by_order(&name, &to, generation, None).await)
+                Response::Fenced(self.hand_over_on_trust(&name, &to, generation, None).await)
             }
             Request::HandOverFor(name, to, generation, label) => {
-                Response::Fenced(self.hand_over_by_order(&name, &to, generation, Some(&label)).await)
+                Response::Fenced(self.hand_over_on_trust(&name, &to, generation, Some(&label)).await)
+            }
+            Request::HandOverBy(name, to, generation, order) => {
+                Response::Fenced(self.hand_over_if_signed(&name, &to, generation, &order).await)
             }
             Request::Notice(name) => {
                 let wanted = Event::Wanted(name.clone());
@@ -137,6 +144,9 @@ impl Placer {
             }
             Request::Prepare(name, tenant) => {
                 Response::Verified(self.enclave.prepare(&name, tenant).await.map_err(|it| it.to_string()))
+            }
+            Request::Borrow(head, lent) => {
+                Response::Verified(self.env.borrow(&head, Some(&lent)).await.map_err(|it| it.to_string()))
             }
             Request::Verify(head, version) => Response::Verified(self.verify_copy(&head, version).await),
         }

@@ -59,6 +59,7 @@ async fn pass_on(
 ) -> io::Result<Infallible> {
     let mut heartbeats = timeout(limit, env.mirrors.listen_to(&port.host, &port.address)).await??;
     loop {
-        let _ = news.send(Event::Heard(port.clone(), heartbeats.next().await?)).await;
+        let (heartbeat, strain) = heartbeats.next_extended().await?;
+        let _ = news.send(Event::Heard(port.clone(), heartbeat, strain)).await;
     }
 }

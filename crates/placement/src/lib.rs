@@ -12,6 +12,7 @@ mod choose;
 mod heartbeats;
 mod jobs;
 mod planner;
+mod probe;
 mod room;
 mod task;
 mod view;
@@ -26,6 +27,7 @@ use std::{
 };
 
 pub use cells::{Cell, cells};
+use futures::FutureExt;
 use keelbox_chain::{HostName, TenantName};
 use keelbox_enclave::{Enclave, Env, Error, admin::Vacancy, ledger_out_of_reach};
 use keelbox_seal::Role;
@@ -104,7 +106,7 @@ impl Placer {
         let settings =
             Settings { me: env.me.clone(), zone, copies: env.copies, most_held: env.limits.copies_per_host };
         let planner = Planner::new(settings, u64::from_le_bytes(env.machine.random()), Instant::now());
-        tokio::spawn(Task::run(placer.clone(), planner, asked, env.events()));
+        env.succession.spawn(Task::run(placer.clone(), planner, asked, env.events()));
         placer.background(placer.clone().follow_bookings());
         placer
     }
@@ -178,12 +180,12 @@ impl Placer {
         let _ = self.questions.send(Box::new(|task| drop(answer.send(question(task))))).await;
         match answered.await {
             Ok(answer) => answer,
-            // The task ends only with the process.
+            // The task ends only when the process does, or retires.
             Err(_) => std::future::pending().await,
         }
     }
 
     fn background(&self, work: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.env.stopping.clone().run_until_cancelled_owned(work));
+        self.env.succession.spawn(self.env.stopping.clone().run_until_cancelled_owned(work).map(drop));
     }
 }

@@ -7,15 +7,18 @@ use futures::FutureExt;
 use keelbox_chain::TenantName;
 use keelbox_enclave::Condition;
 use keelbox_enclave::{Enclave, State};
+use keelbox_machine::level::Level;
 use tokio::{
     sync::{broadcast, mpsc, oneshot, watch},
-    task::{AbortHandle, JoinError, JoinSet},
+    task::{JoinError, JoinSet},
     time::{Duration, Instant, sleep_until},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Busy, Placer,
     planner::{Action, Event, Gauges, Outcome, Planner, Sample},
+    probe::Probe,
     view::{cohorts::Tenant, health::Vitals, liveness::Endpoint},
 };
 
@@ -32,12 +35,13 @@ pub(crate) struct Task {
     placer: Placer,
     /// Each ends in an event, unless the enclave stops first. The planner bounds their number.
     jobs: JoinSet<Option<Event>>,
-    listeners: BTreeMap<Endpoint, AbortHandle>,
+    listeners: BTreeMap<Endpoint, AbortOnDropHandle<()>>,
     news: mpsc::Sender<Event>,
+    probe: Probe,
 }
 
 impl Task {
-    /// Runs until the process ends, since a host that has stopped serving is still a mirror for a while.
+    /// Runs until the process ends or retires, since a host that has stopped serving is still a mirror for a while.
     pub async fn run(
         placer: Placer,
         planner: Planner,
@@ -46,7 +50,8 @@ impl Task {
     ) {
         let (news, mut heard) = mpsc::channel(QUEUED_NEWS);
         let (listed, jobs, listeners) = Default::default();
-        let (mut task, mut asked) = (Self { planner, listed, placer, jobs, listeners, news }, Vec::new());
+        let (mut task, mut asked) =
+            (Self { planner, listed, placer, jobs, listeners, news, probe: Probe::start() }, Vec::new());
         task.tick();
         loop {
             // All that has been heard comes first, or a busy moment would look like a neighbour's silence.
@@ -71,7 +76,7 @@ impl Task {
                     }
                     Ok(trouble) = troubles.recv() => task.hear_of(trouble),
                     Some(event) = heard.recv() => {
-                        let can_wait = matches!(&event, Event::Heard(_, heartbeat) if heartbeat.is_calm());
+                        let can_wait = matches!(&event, Event::Heard(_, heartbeat, _) if heartbeat.is_calm());
                         task.tell(event);
                         if can_wait {
                             continue;
@@ -127,8 +132,8 @@ impl Task {
         let env = self.placer.env.clone();
         self.tell(Event::Vitals(Vitals {
             knows_its_tenants: self.placer.enclave.knows_its_tenants(),
-            is_leaving: env.leaving.is_cancelled(),
-            is_stopping: env.stopping.is_cancelled(),
+            is_leaving: env.leaving.is_cancelled() || env.succession.has_given_way(),
+            is_stopping: env.stopping.is_cancelled() || env.succession.has_given_way(),
             is_disk_failing: env.store.is_failing(),
             is_disk_full: env.store.stats().is_full,
             room_bytes: self.placer.room_bytes(),
@@ -152,6 +157,7 @@ impl Task {
             answered: (0..env.ledger.groups()).map(|group| env.ledger.last_heard(group)).collect(),
             vouched: (0..env.ledger.groups()).map(|group| env.ledger.last_vouched(group)).collect(),
             lag: env.log.lag(),
+            processor_wait: self.probe.take(),
             revoked: env.ledger.revoked().borrow().clone(),
             hung_folders: env.store.ailments().borrow().hung_folders.clone(),
             better_elsewhere: env
@@ -178,13 +184,19 @@ impl Task {
                     tracing::info!(sync = ?heartbeat.status.disk_lag, ?neighbours, "this host's disk is slow");
                 }
                 env.set_conditions(conditions);
-                env.mirrors.beat(&heartbeat);
+                if env.machine.levels.allow(Level::NINE) {
+                    env.mirrors.beat(&(heartbeat, self.planner.view().health.starvation.strain()));
+                } else {
+                    env.mirrors.beat(&heartbeat);
+                }
             }
             Action::Watch(ports) => {
-                self.listeners.extract_if(.., |port, _| !ports.contains(port)).for_each(|(_, it)| it.abort());
+                self.listeners.retain(|port, _| ports.contains(port));
                 for port in ports {
                     let listen = crate::heartbeats::listen(placer.clone(), port.clone(), self.news.clone());
-                    self.listeners.entry(port).or_insert_with(|| tokio::spawn(listen).abort_handle());
+                    self.listeners
+                        .entry(port)
+                        .or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(listen)));
                 }
             }
             Action::GiveUpWrites { name, if_anchored } => {
@@ -208,7 +220,7 @@ impl Task {
             Action::ReadHead(held) => {
                 // Asked from here, so that the reads of one plan share their messages.
                 let tenant = (held.descriptor().name.clone(), held.tenant());
-                let read = env.ledger.head(&tenant.0);
+                let read = env.ledger.head_knowing(&tenant.0, vec![held.fence.clone()]);
                 self.spawn(
                     async move { Event::HeadRead(tenant, placer.compare_head(&held, read.await).await) },
                 );

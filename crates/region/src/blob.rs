@@ -54,7 +54,14 @@ impl Blob {
         Source::memory(&Pins::default()).value(self).ok()
     }
 
-    /// Blocking. Keeps the value readable after its generation has ended, whoever removes its segment then.
+    /// Keeps the value readable after its generation has ended, even if this process then removes its segment. No I/O.
+    pub fn outlast(&self) {
+        if let Location::Disk(segment, _) = &self.0 {
+            segment.outlast();
+        }
+    }
+
+    /// Blocking. The same, against another process on this disk, such as this host's successor.
     pub fn keep_open(&self) {
         if let Location::Disk(segment, _) = &self.0 {
             segment.keep_open();

@@ -15,6 +15,7 @@
 mod blob;
 mod chore;
 mod config;
+pub mod docket;
 mod error;
 mod folder;
 /// Public only so that it can be fuzzed.
@@ -22,6 +23,7 @@ mod folder;
 pub mod format;
 mod open;
 mod region;
+mod rekey;
 mod scrub;
 mod segment;
 mod store;
@@ -41,4 +43,6 @@ pub use open::{Beyond, Copying, Endings, Line, Opened};
 pub use region::{Hold, Region, Sealed, Stats, uploads::Upload};
 pub use store::{Store, StoreStats};
 pub use tree::Pins;
-pub use txn::{Allowance, Applied, COMMIT_WINDOW, Grant, KEY_WORK, Removals, Shortage, Time, Txn, Watch};
+pub use txn::{
+    Allowance, Applied, COMMIT_WINDOW, Grant, KEY_WORK, Removals, Shortage, Time, Txn, Watch, marks::Payer,
+};

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use keelbox_chain::{Digest, SegmentId, Version};
 use keelbox_machine::File;
-use keelbox_store::{Buffered, read_exact};
+use keelbox_store::{Buffered, Loan, read_exact};
 use parking_lot::Mutex;
 
 use crate::{
@@ -48,7 +48,7 @@ pub struct Segment {
     /// Held through a sync, because only one of two concurrent syncs may be told of a failure.
     sync_failure: Mutex<Option<Error>>,
     /// For the transfers that outlast its generation, after which its name may go at any time.
-    kept_file: OnceLock<Arc<dyn File>>,
+    loan: OnceLock<Arc<Loan>>,
     /// What it counts for then, by [`Transfer`].
     counted: [OnceLock<Counted>; 2],
     /// What later generations have staged in the place of its values, by offset.
@@ -71,7 +71,7 @@ impl Segment {
             is_buffered: AtomicBool::new(false),
             unsynced_file: Mutex::new(None),
             sync_failure: Mutex::new(None),
-            kept_file: OnceLock::new(),
+            loan: OnceLock::new(),
             counted: Default::default(),
             copies: Mutex::default(),
         })
@@ -130,9 +130,8 @@ impl Segment {
         if let Some(body) = self.read_buffered(place) {
             return Ok(body);
         }
-        if let Some(file) = self.kept_file.get().cloned().or_else(|| self.cache().files.get(&self.serial))
-            && let Ok(Some(body)) = self.read_from(&*file, place)
-        {
+        let read_open = |file: Option<Arc<dyn File>>| self.read_from(&*file?, place).ok()?;
+        if let Some(body) = read_open(self.open_file()) {
             return Ok(body);
         }
         // The path may name another file by now, such as one that healing made.
@@ -142,17 +141,50 @@ impl Segment {
                 return Ok(body);
             }
         }
+        // It may have been removed since the first look.
+        if let Some(body) = read_open(self.lent_file()) {
+            return Ok(body);
+        }
         self.folder.check_presence(&[Extent { segment: self.id, len: self.written() }])?;
         Err(self.damaged(place))
     }
 
-    /// Blocking. If it fails, the segment can be read only for as long as it keeps its name.
+    fn open_file(&self) -> Option<Arc<dyn File>> {
+        self.lent_file().or_else(|| self.cache().files.get(&self.serial))
+    }
+
+    fn lent_file(&self) -> Option<Arc<dyn File>> {
+        self.loan.get()?.file()
+    }
+
+    /// Blocking. The bodies at `places`, which are in order, from one read of all that they span. Each `None` is left to
+    /// [`Segment::read`], which can say what is wrong. So is a single place.
+    pub fn read_together(&self, places: &[Place]) -> Vec<Option<Bytes>> {
+        let [first, .., last] = places else { return vec![None; places.len()] };
+        let open = || {
+            let file = self.folder.readable(self.id).ok()??;
+            self.cache().files.insert(self.serial, file.clone());
+            Some(file)
+        };
+        let len = (last.end() - u64::from(first.offset)) as usize;
+        let span =
+            self.open_file().or_else(open).and_then(|it| read_exact(&*it, first.offset.into(), len).ok()?);
+        let body = |place: &Place| {
+            let frame =
+                &span.as_ref()?[(place.offset - first.offset) as usize..][..place.frame_bytes() as usize];
+            self.verify(place, frame.to_vec())
+        };
+        places.iter().map(body).collect()
+    }
+
+    /// Keeps it readable even if a later generation of this process removes it. No I/O.
+    pub fn outlast(&self) -> &Loan {
+        self.loan.get_or_init(|| self.folder.lend(self.id))
+    }
+
+    /// Blocking. The same, against another process on this disk.
     pub fn keep_open(&self) {
-        if self.kept_file.get().is_none()
-            && let Ok(Some(file)) = self.folder.readable(self.id)
-        {
-            self.kept_file.get_or_init(|| file);
-        }
+        self.folder.open_loan(self.outlast());
     }
 
     /// Has later generations count `bytes` against their limit, for as long as anybody holds this.
@@ -234,7 +266,7 @@ impl Segment {
         may_use_ballast: bool,
     ) -> Result<Arc<dyn File>, Error> {
         let headroom = &self.folder.store().headroom;
-        let file = self.open_for_writing()?;
+        let file = self.open_for_writing(may_use_ballast)?;
         for chunk in chunks {
             assert_eq!((chunk.segment, chunk.offset), (self.id, self.written()), "appends leave no gap");
             headroom.fit(&*file, chunk.offset, chunk.bytes.len() as u64);
@@ -250,17 +282,22 @@ impl Segment {
     /// Blocking. Checks that the file is still there, and makes its first `len` bytes durable.
     pub fn sync_prefix(&self, len: u64) -> Result<(), Error> {
         assert!(len <= self.written(), "only written bytes are linked");
-        let file = self.open_for_writing()?;
+        let file = self.open_for_writing(false)?;
         if self.synced.load(SeqCst) >= len { Ok(()) } else { self.sync(&*file) }
     }
 
-    fn open_for_writing(&self) -> Result<Arc<dyn File>, Error> {
+    /// Blocking. Has the disk start on the unsynced bytes.
+    pub fn start_sync(&self) {
+        let file = self.unsynced_file.lock().clone();
+        file.inspect(|file| file.start_sync());
+    }
+
+    fn open_for_writing(&self, may_use_ballast: bool) -> Result<Arc<dyn File>, Error> {
         let len = self.written();
         if len == 0 {
-            return Ok(self
-                .folder
-                .create(self.id)
-                .map_err(|error| self.folder.store().headroom.explain(error))?);
+            let (headroom, create) = (&self.folder.store().headroom, || self.folder.create(self.id));
+            let created = if may_use_ballast { headroom.insist_on_creating(create) } else { create() };
+            return Ok(created.map_err(|error| headroom.explain(error))?);
         }
         match self.folder.existing(self.id)? {
             Some(file) if file.size()? >= len => Ok(file),

@@ -1,7 +1,10 @@
 //! What a conversation asks of its tenant's owner, and what it is told. They are the same whether or not a tunnel lies between.
 
 use bytes::Bytes;
-use keelbox_enclave::{DATABASES, Error};
+use keelbox_enclave::{
+    DATABASES, Error, Strain,
+    docket::{Envelope, History},
+};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -18,8 +21,12 @@ use crate::{
 pub const MAX_COMMANDS: usize = 128;
 pub const FULL_BYTES: usize = 64 << 10;
 
-/// No client has waited for this long, and any clock can count back so far.
-const LONGEST_WAIT: Duration = Duration::from_secs(u32::MAX as u64);
+/// The longest reply that gets a [`Preview`], and all that one connection's hold.
+pub const MAX_PREVIEW_BYTES: usize = 16 << 10;
+pub const MAX_PREVIEWS_BYTES: usize = 256 << 10;
+
+/// No client has waited for this long, and any clock can count so far, either way.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(u32::MAX as u64);
 
 pub struct Batch {
     /// That of the request which began it, among its connection's.
@@ -160,6 +167,19 @@ pub struct Order {
     /// No write takes effect in the owner's memory from then on, and the conversation calls none unknown by itself before then.
     pub deadline: Instant,
     pub terms: Terms,
+    /// With one, its writes are entered in the docket. Its number is that of the next request.
+    pub envelope: Option<Envelope>,
+}
+
+/// What an owner that keeps a docket says of itself.
+#[derive(Clone, Copy, Debug)]
+pub struct Footing {
+    /// It runs no write in an envelope in any other.
+    pub history: History,
+    /// The ledger's time, in seconds.
+    pub date: u64,
+    /// It can be lost while the conversation lives on, so every batch is to have an envelope.
+    pub is_far: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -184,6 +204,18 @@ pub struct Draft<'a> {
     pub words: &'a [Bytes],
 }
 
+/// It names one run of some requests. Another run of the same ones has another.
+pub type Tag = [u8; 8];
+
+/// A read's reply that has not passed the gate. No client may see it until an owner says [`Answer::Previewed`] with its tag.
+#[derive(Debug)]
+pub struct Preview {
+    /// That of its request, in the session.
+    pub number: u64,
+    pub tag: Tag,
+    pub reply: Bytes,
+}
+
 /// The fate of the oldest requests that have had none, which never spans two batches, or news.
 #[derive(Debug)]
 pub enum Answer<'a> {
@@ -199,6 +231,15 @@ pub enum Answer<'a> {
         error: Error,
         requests: usize,
     },
+    /// They were in doubt, and the docket shows that no owner has run them. This one will not either.
+    Refused {
+        strain: Strain,
+        requests: usize,
+    },
+    /// It is to be kept until its request has an answer.
+    Preview(Preview),
+    /// The oldest request's reply is its preview with this tag, which has now passed the gate.
+    Previewed(Tag),
     /// An attempt has found nothing, and its client is in line. It need not have passed the gate, as no client hears of it.
     Blocked(Blocked),
     /// It is that client's turn to make another.
@@ -211,6 +252,12 @@ pub enum Answer<'a> {
     /// A script that the oldest batch brings may not have been stored, whatever its reply is. From level 9, it has the count of
     /// flushes that the requests found, if they got so far.
     Unstored(Option<u64>),
+    /// It comes before any request in doubt is sent again, and whenever the conversation's dates have strayed.
+    Footing(Option<Footing>),
+    /// The owner is serving the requests more slowly than it could.
+    Strained(Strain),
+    /// A generation has ended with the oldest write in doubt. The next can tell what became of it, so the route ends here.
+    Lost,
     /// The owner's last word: no request that is unanswered has had an effect, or will. They may be sent again.
     Left,
 }
@@ -224,12 +271,21 @@ impl Answer<'_> {
     pub fn may_have_run(&self) -> bool {
         matches!(
             self,
-            Self::Replies(_) | Self::Encoded { .. } | Self::Failed { error: Error::Unknown(_), .. }
+            Self::Replies(_)
+                | Self::Encoded { .. }
+                | Self::Lost
+                | Self::Failed { error: Error::Unknown(_), .. }
         )
     }
 
     /// A failure that may have taken its time leaves the requests behind it none.
     pub fn is_progress(&self) -> bool {
-        !matches!(self, Self::Failed { error: Error::TryAgain(_) | Error::Unknown(_), .. } | Self::Left)
+        !matches!(
+            self,
+            Self::Failed { error: Error::TryAgain(_) | Error::Unknown(_), .. }
+                | Self::Refused { .. }
+                | Self::Lost
+                | Self::Left
+        )
     }
 }

@@ -12,7 +12,9 @@ use std::{
 
 use futures::future::{BoxFuture, OptionFuture, join};
 use keelbox_chain::Owner;
-use keelbox_enclave::{Charge, Client, Error, Shed, Vigil, pause};
+use keelbox_enclave::{
+    Charge, Client, Connected, Error, Front, Shed, Strain, Vigil, claim_overdue_turn, pause,
+};
 use keelbox_machine::{Rare, Stream};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
@@ -27,7 +29,7 @@ use crate::{
     conversation::{CHUNK_BYTES, Conversation, Credentials, Outcome, Surroundings},
     room,
     route::Route,
-    runner::Means,
+    runner::{Means, pacing::is_overloaded_for},
     search::{search, tenant_name},
     tunnel,
 };
@@ -36,6 +38,8 @@ use crate::{
 const TUNNEL_BYTES: usize = 8 << 10;
 /// What a tenant must be able to take before a client that reads nothing is given more replies.
 const SPARE_BYTES: usize = 4 << 20;
+/// See [`Connection::receive_all`].
+const REFUSING_READS: usize = 8;
 /// How long a closing connection goes on reading, since unread input would reset it and destroy the last replies.
 pub const LINGER: Duration = Duration::from_secs(2);
 
@@ -66,13 +70,15 @@ struct Bound {
     stopping: Option<Rare<WaitForCancellationFutureOwned>>,
     /// A host that is stopping waits for the connection to end.
     _claim: TaskTrackerToken,
+    _connected: Connected,
 }
 
 /// Serves a client for as long as it stays.
 pub async fn serve(server: Arc<Server>, stream: Stream, client: Client) {
     let mut connection = Box::new(Connection {
         vigil: server.enclave.env().pulse().vigil(client.began()),
-        conversation: Conversation::new(client.number(), client.began(), Instant::now()),
+        conversation: Conversation::new(client.number(), client.began(), Instant::now())
+            .within(&server.enclave.machine().levels),
         server,
         client,
         stream,
@@ -104,20 +110,37 @@ impl Connection {
             has_room_to_spare: self.conversation.is_stuck()
                 && charge.is_some_and(|charge| charge.share().try_charge(SPARE_BYTES).is_ok()),
         });
-        has_moved |= self.receive(context) | self.seek(context) | self.exchange(context, &mut clock);
+        if is_overloaded_for(self.conversation.is_eager()) && !was_stranger {
+            self.conversation.note_strain(Strain::Crowd);
+        }
+        has_moved |= self.receive_all(context) | self.seek(context) | self.exchange(context, &mut clock);
         has_moved |= self.conversation.judge(self.client.received_bytes()) | self.send(context)?;
         has_moved |= self.account(context);
+        self.conversation.report(&self.server.enclave.env().fronts);
         if let Some(outcome) = self.conversation.outcome().filter(|_| !self.is_unflushed) {
             return Poll::Ready(Ok(Some(outcome)));
         }
+        let alarm = clock.next.into_iter().chain(self.conversation.next_turn()).min();
+        claim_overdue_turn(alarm);
         if was_stranger && self.bound.is_some() {
             // The requests that follow take the tenant's time.
             context.waker().wake_by_ref();
         } else if has_moved {
             return Poll::Ready(Ok(None));
         }
-        self.alarm.set(clock.next.into_iter().chain(self.conversation.next_turn()).min(), context);
+        self.alarm.set(alarm, context);
         Poll::Pending
+    }
+
+    /// A backlog that is being refused is read several times in a turn, so that its refusals share a write.
+    fn receive_all(&mut self, context: &mut Context) -> bool {
+        let has_come = self.receive(context);
+        for _ in 1..REFUSING_READS {
+            if !(has_come && self.conversation.is_refusing() && self.receive(context)) {
+                break;
+            }
+        }
+        has_come
     }
 
     /// Reads through the stack, so that no buffer is kept. Says whether anything came.
@@ -130,7 +153,7 @@ impl Connection {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
                 self.conversation.note_input(
                     buffer.filled(),
-                    self.vigil.earliest_arrival(),
+                    self.vigil.earliest_arrival_in_turn(),
                     self.vigil.woke(),
                 );
             }
@@ -166,6 +189,7 @@ impl Connection {
                 shed: None,
                 stopping: Some(Rare::new(Box::pin(env.stopping.child_token().cancelled_owned()))),
                 _claim: env.relayed_clients.token(),
+                _connected: env.fronts.connect(Front::Records),
             });
             (self.route, self.lost) = (Some((route, charge)), None);
         }
@@ -289,7 +313,7 @@ impl Connection {
                 let volumes = unread.map(|unread| (runner.server(), runner.session().clone(), unread));
                 drop(runner);
                 if let Some((server, session, unread)) = volumes {
-                    crate::serve_volumes(server, session, &mut stream, unread).await;
+                    crate::serve_volumes(server, session, &mut stream, unread, false).await;
                 }
                 None
             }

@@ -21,6 +21,7 @@ mod keyspace;
 mod message;
 pub mod parser;
 mod port;
+mod preface;
 mod prefetch;
 mod reply;
 mod room;
@@ -39,14 +40,16 @@ use std::sync::{Arc, atomic::AtomicU64};
 pub use conversation::model::check as check_conversation;
 use futures::FutureExt;
 use keelbox_enclave::{Client, Enclave, Protocol, Relayer, Session};
+pub use keelbox_enclave::{Error, Spur};
 use keelbox_machine::{Listener, Stream};
 use keelbox_volume::{Services, Switchboard};
-pub use port::{Intake, Port, Served, Witness};
+pub use port::{Close, Closes, Intake, Order, Outpost, Place, Port, Reading, Served, Witness};
+pub use preface::{Bearings, Doorway};
 use rustls::ServerConfig;
 use tenants::Tenants;
 use tokio::time::Instant;
-use tunnel::Seats;
 pub use tunnel::may_hold_answer;
+use tunnel::{Seats, spurs::Spurs};
 
 /// The Redis front end of one enclave, which must have no other.
 pub struct Server {
@@ -56,19 +59,27 @@ pub struct Server {
     /// The tunnels that lead here, and how many this host has opened to others.
     seats: Seats,
     tunnels_opened: AtomicU64,
+    spurs: Spurs,
     switchboard: Arc<Switchboard>,
+    doorway: Option<Doorway>,
 }
 
 impl Server {
     /// Starts the background work, such as deleting expired keys.
     pub fn start(enclave: Enclave) -> Arc<Self> {
+        Self::start_behind(enclave, None)
+    }
+
+    fn start_behind(enclave: Enclave, doorway: Option<Doorway>) -> Arc<Self> {
         let server = Arc::new(Self {
             tenants: Tenants::new(enclave.env()),
             enclave,
             began: Instant::now(),
             seats: Seats::default(),
             tunnels_opened: AtomicU64::new(0),
+            spurs: Spurs::default(),
             switchboard: Arc::default(),
+            doorway,
         });
         let Self { enclave, .. } = &*server;
         let (owned, stopping) = (server.clone(), enclave.env().stopping.clone());
@@ -90,13 +101,25 @@ impl Server {
     async fn serve(self: Arc<Self>, stream: Stream, client: Client, relayer: Option<Relayer>) {
         match relayer {
             None => connection::serve(self, stream, client).await,
-            Some(relayer) => _ = tunnel::serve(self, stream, client, relayer).await,
+            Some(relayer) => _ = tunnel::serve(self, stream, client, relayer, None).await,
         }
     }
 }
 
-/// Turns a connection over to volumes, with what has been read behind its last request.
-async fn serve_volumes(server: Arc<Server>, session: Session, stream: &mut Stream, unread: Vec<u8>) {
+/// Turns a connection over to volumes or a spur, with what has been read behind its last request.
+async fn serve_volumes(
+    server: Arc<Server>,
+    session: Session,
+    stream: &mut Stream,
+    mut unread: Vec<u8>,
+    is_relayed: bool,
+) {
+    if unread.is_empty() {
+        let Ok(Some(read)) = Box::pin(preface::serve(&server, &session, stream, is_relayed)).await else {
+            return;
+        };
+        unread = read;
+    }
     let mut charge = session.share().empty_charge();
     charge.force(unread.len());
     let (switchboard, runs) = (server.switchboard.clone(), session.clone());
@@ -107,9 +130,14 @@ async fn serve_volumes(server: Arc<Server>, session: Session, stream: &mut Strea
 }
 
 /// Serves the clients of `listener`, and those that other hosts relay, forever.
-/// Dropping the future closes the port, and leaves open connections running.
-pub async fn serve(enclave: Enclave, listener: Box<dyn Listener>, tls: Arc<ServerConfig>) {
-    let server = Server::start(enclave.clone());
+/// Dropping the future closes the port, and leaves open connections running. With a `doorway`, the tenants' own processes come straight here.
+pub async fn serve(
+    enclave: Enclave,
+    listener: Box<dyn Listener>,
+    tls: Arc<ServerConfig>,
+    doorway: Option<Doorway>,
+) {
+    let server = Server::start_behind(enclave.clone(), doorway);
     let serve = move |stream, client, relayer| server.clone().serve(stream, client, relayer);
     enclave.serve_clients(listener, tls, Protocol::Records, serve).await;
 }

@@ -164,6 +164,43 @@ impl Parser {
         Ok(None)
     }
 
+    /// Drops the next request, if it is an array whose first word has come and `is_unwanted`. The rest of it is skipped as it arrives.
+    pub(crate) fn skip_if(&mut self, input: &mut &[u8], is_unwanted: impl FnOnce(&[u8]) -> bool) -> bool {
+        let mut rest = *input;
+        let mut number = |kind| {
+            let number = if rest.first() == Some(&kind) {
+                header(&mut rest, ProtocolError::Count).ok()?
+            } else {
+                None
+            };
+            usize::try_from(i32::try_from(number?).ok()?).ok()
+        };
+        if !self.is_within_request()
+            && let Some(count @ 1..) = number(b'*')
+            && let Some(length) = number(b'$')
+            && let Some((name, [b'\r', b'\n', rest @ ..])) = rest.split_at_checked(length)
+            && is_unwanted(name)
+        {
+            (*input, self.strings_left, self.is_skipping) = (rest, count - 1, true);
+            return true;
+        }
+        false
+    }
+
+    /// Consumes what has come of a request that has been dropped, and nothing behind that.
+    pub(crate) fn skip_rest(&mut self, input: &mut &[u8]) {
+        while self.is_skipping() && self.bytes_left.is_none() && input.first() == Some(&b'$') {
+            let mut rest = *input;
+            let length =
+                header(&mut rest, ProtocolError::Length).ok().flatten().and_then(|it| it.try_into().ok());
+            // Whatever is cut short or malformed is left to `next`.
+            let Some([b'\r', b'\n', rest @ ..]) = length.and_then(|length: usize| rest.get(length..)) else {
+                return;
+            };
+            (*input, self.strings_left) = (rest, self.strings_left - 1);
+        }
+    }
+
     fn begin_string(&mut self, length: usize, limits: &Limits) -> Option<Excess> {
         self.bytes_left = Some(length);
         if self.is_skipping {

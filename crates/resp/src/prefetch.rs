@@ -15,45 +15,65 @@ use crate::{
 };
 
 /// Half of a tenant's disk jobs, so that its other connections are not kept waiting.
-const MAX_PARTS: usize = 8;
-/// Fewer keys are not worth waking a thread for.
-const LEAST_KEYS_PER_PART: usize = 4;
+pub const MAX_PARTS: usize = 8;
 /// More would not fit in the parts' slices of work.
 const MAX_KEYS: usize = 4096;
 /// Longer values are not cached, so fetching one ahead would read it twice.
 const MAX_VALUE_BYTES: usize = 64 << 10;
 
-/// What is read of a key besides its entry.
+/// How much is read of a key.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Read {
-    Nothing,
+    Meta,
+    Entry,
     Value,
     Field(Bytes),
 }
 
-pub fn parts<'a>(
-    commands: impl Iterator<Item = &'a Command>,
+/// For a transaction that awaits them all. So it should not ask for values that it can leave unread.
+pub fn parts(
+    commands: &[Command],
     database: u8,
     has_meta: bool,
-) -> Vec<impl Fn(&mut Txn) -> Result<(), TxnError> + Send + 'static> {
+    reads_values: bool,
+) -> Vec<impl Fn(&mut Txn) -> Result<(), TxnError> + Send + use<>> {
     let mut reads = Vec::new();
-    commands.for_each(|command| list_reads(command, has_meta, &mut reads));
+    commands.iter().for_each(|command| list_reads(command, has_meta, MAX_KEYS, &mut reads));
+    for (_, read) in reads.iter_mut().filter(|(_, read)| *read == Read::Value && !reads_values) {
+        *read = Read::Entry;
+    }
     // Neighbours share tree nodes, which two threads would otherwise both fetch.
     reads.sort_unstable();
-    if reads.len() <= LEAST_KEYS_PER_PART {
+    reads.dedup();
+    // The transaction's own dry run does as well.
+    if reads.len() == 1 {
         reads.clear();
     }
-    let parts = reads.chunks(reads.len().div_ceil(MAX_PARTS).max(LEAST_KEYS_PER_PART));
+    let parts = reads.chunks(reads.len().div_ceil(MAX_PARTS).max(1));
     parts.map(<[_]>::to_vec).map(|part| move |txn: &mut Txn| fetch(txn, database, &part, has_meta)).collect()
 }
 
-fn list_reads(command: &Command, has_meta: bool, reads: &mut Vec<(Bytes, Read)>) {
-    let room = MAX_KEYS - reads.len();
+/// A part for each of the first few keys.
+pub fn first_keys(
+    commands: &[Command],
+    database: u8,
+    has_meta: bool,
+) -> impl Iterator<Item = impl Fn(&mut Txn) -> Result<(), TxnError> + Send + use<>> + use<> {
+    let mut reads = Vec::new();
+    commands.iter().for_each(|command| list_reads(command, has_meta, MAX_PARTS, &mut reads));
+    reads
+        .into_iter()
+        .map(move |read| move |txn: &mut Txn| fetch(txn, database, std::slice::from_ref(&read), has_meta))
+}
+
+fn list_reads(command: &Command, has_meta: bool, most: usize, reads: &mut Vec<(Bytes, Read)>) {
+    let room = most - reads.len();
     let read = match command {
         Command::Answered(..) => return,
         Command::Keys(spec, words) => match spec.fetch {
-            Fetch::NothingUpTo(most) if !has_meta && words.len() <= most => return,
-            Fetch::NothingUpTo(_) | Fetch::Entry => Read::Nothing,
+            Fetch::MetaIf(only_replaces) if only_replaces(words) && !has_meta => return,
+            Fetch::MetaIf(only_replaces) if only_replaces(words) => Read::Meta,
+            Fetch::MetaIf(_) | Fetch::Entry => Read::Entry,
             Fetch::Value => Read::Value,
             Fetch::Members { step, entry } => {
                 // Naming a longer one takes work that nobody is charged for here.
@@ -72,6 +92,9 @@ fn fetch(txn: &mut Txn, database: u8, reads: &[(Bytes, Read)], has_meta: bool) -
     for (key, read) in reads {
         if has_meta {
             txn.size(KeyMeta, key)?;
+        }
+        if *read == Read::Meta {
+            continue;
         }
         let value = match (txn.blob(Records, key)?, read) {
             (Some(header), Read::Field(field)) => keyspace::peek_field(txn, &header, field)?,

@@ -3,7 +3,7 @@
 use std::{fmt::Display, vec};
 
 use bytes::{BufMut, Bytes, BytesMut};
-use keelbox_enclave::Error;
+use keelbox_enclave::{Blob, Error};
 pub use keelbox_script::decimal;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,8 @@ pub enum Reply {
     Aborted,
     /// The key that a scan goes on from. It is [named](Self::name_cursors) only at the gate, since a transaction may run twice.
     Cursor(Option<Bytes>),
+    /// A string that is still on the disk. It is read while its transaction waits at the gate, and is never a part of another reply.
+    Unread(Box<Blob>),
     /// A push message, which answers no request.
     Notice(&'static [u8]),
     /// Bytes that are sent as they are.
@@ -58,6 +60,10 @@ impl Reply {
 
     pub fn error(message: impl Display) -> Self {
         Self::Error(message.to_string().replace(['\r', '\n'], " ").into())
+    }
+
+    pub fn as_error(&self) -> Option<&str> {
+        if let Self::Error(text) = self { Some(text) } else { None }
     }
 
     pub fn string(text: impl Into<Bytes>) -> Self {
@@ -107,10 +113,32 @@ impl Reply {
         }
     }
 
+    /// Only the owner that has made it can name it.
+    pub fn has_cursor(&self) -> bool {
+        match self {
+            Self::Cursor(_) => true,
+            Self::Array(items) => items.iter().any(Self::has_cursor),
+            _ => false,
+        }
+    }
+
     pub fn encode(self, dialect: Dialect) -> Bytes {
         let mut bytes = BytesMut::new();
         Encoder::default().write_one(self, &mut Output { bytes: &mut bytes, dialect }, usize::MAX);
         bytes.freeze()
+    }
+
+    /// Its encoding has at least so many bytes.
+    pub fn least_encoded_bytes(&self) -> usize {
+        "_\r\n".len()
+            + match self {
+                Self::Array(items) | Self::Set(items) | Self::Push(items) | Self::Pairs(items) => {
+                    items.iter().map(Self::least_encoded_bytes).sum()
+                }
+                Self::Map(entries) => entries.iter().map(|(_, value)| value.least_encoded_bytes()).sum(),
+                Self::Encoded(bytes) => return bytes.len(),
+                _ => self.bytes() - size_of::<Self>(),
+            }
     }
 
     /// Roughly the memory that it holds.
@@ -121,6 +149,7 @@ impl Reply {
                 Self::Error(message) => message.len(),
                 Self::Encoded(bytes) => bytes.len(),
                 Self::String(text) | Self::Cursor(text) => text.as_ref().map_or(0, Bytes::len),
+                Self::Unread(value) => value.len(),
                 Self::Text(text) => text.len(),
                 Self::Array(items) | Self::Set(items) | Self::Push(items) | Self::Pairs(items) => {
                     items.iter().map(Self::bytes).sum()
@@ -233,6 +262,7 @@ impl Encoder {
                 self.write_head(Reply::Pairs(items.collect()), out, room);
             }
             (Reply::Cursor(_), _) => unreachable!("it has been named at the gate"),
+            (Reply::Unread(_), _) => unreachable!("it has been read at the gate"),
         }
     }
 }

@@ -6,6 +6,7 @@ use keelbox_enclave::Traffic;
 use tokio::time::Instant;
 
 use crate::{
+    batch::Answer,
     conversation::{Conversation, Ending},
     runner::{Means, Runner},
     tunnel::Link,
@@ -55,6 +56,11 @@ impl Route {
         let mut has_moved = false;
         match self {
             Self::Here(runner) => {
+                conversation.next_card(|| true).into_iter().for_each(|card| runner.show(card));
+                if conversation.awaits_footing() {
+                    conversation.note_answer(Answer::Footing(runner.footing(false)))?;
+                    has_moved = true;
+                }
                 if !conversation.takes_answers() {
                     runner.excuse_stall(means.clock.now);
                 }
@@ -65,6 +71,7 @@ impl Route {
                     has_moved = true;
                 }
                 has_moved |= runner.poll(context, means);
+                runner.take_strain().into_iter().for_each(|strain| conversation.note_strain(strain));
                 while conversation.takes_answers() {
                     let Some(answer) = runner.next_answer() else {
                         return conversation.note_owners_silence().map(|()| has_moved);
@@ -76,6 +83,7 @@ impl Route {
             // Answers first, since no batch should leave for an owner that is about to be given up.
             Self::Away(link) => {
                 has_moved = hear(link, context, conversation, means)?;
+                conversation.next_card(|| link.takes_card()).into_iter().for_each(|card| link.show(card));
                 while link.takes_orders()
                     && let Some(order) = conversation.next_order(&woke)
                 {
@@ -100,7 +108,10 @@ fn hear(
     means: Means,
 ) -> Result<bool, Ending> {
     let (held_bytes, mut has_heard) = (conversation.held_bytes(), false);
-    while conversation.takes_answers() && conversation.held_bytes() < held_bytes + TURN_BYTES {
+    // A footing does not wait for the client to read, or its writes would leave without envelopes.
+    while conversation.takes_answers() && conversation.held_bytes() < held_bytes + TURN_BYTES
+        || link.has_footing()
+    {
         match link
             .poll_answer(context, (means.charge, means.clock), |answer| conversation.note_answer(answer))
         {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use keelbox_chain::{Generation, Head, Owner, TenantName};
-use keelbox_enclave::{Error, Protocol, Session, Tenant};
+use keelbox_enclave::{Error, FenceCount, Protocol, Session, Tenant};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,10 +38,16 @@ pub enum Assurance {
     Read(Option<Generation>),
 }
 
-pub async fn log_in(tenant: &Tenant, secret: &[u8], assurance: Assurance) -> Result<Session, Error> {
+/// The `arrival` was taken once the login had come.
+pub async fn log_in(
+    tenant: &Tenant,
+    secret: &[u8],
+    assurance: Assurance,
+    arrival: FenceCount,
+) -> Result<Session, Error> {
     match assurance {
         Assurance::HandedOn => tenant.login_unconfirmed(secret).await,
-        Assurance::Read(newest) => tenant.login_after(secret, newest).await,
+        Assurance::Read(newest) => tenant.login_after(secret, tenant.fenced_since(arrival).or(newest)).await,
     }
 }
 
@@ -57,28 +63,38 @@ pub async fn search(
     let (began, name) = (Instant::now(), tenant_name(&name)?);
     // It is as wrong as it was.
     secret.truncate(Limits::BEFORE_AUTH.argument_bytes);
-    let run = server.enclave.me().run;
+    let (run, arrival) = (server.enclave.me().run, server.enclave.env().fence_count());
     let client = client.map(|number| (run, number));
     loop {
         let is_handed_on = heir.is_some();
         let assure = |newest| if is_handed_on { Assurance::HandedOn } else { Assurance::Read(newest) };
         let route = server.enclave.route_past(&name, Protocol::Records, stale.as_ref(), heir.take());
         let error = match route.await? {
-            keelbox_enclave::Route::Local(tenant) => match log_in(&tenant, &secret, assure(None)).await {
-                // An idle owner may learn only from this login that it has been replaced.
-                Err(error @ Error::Fenced(_)) if !tenant.is_dead_end() => error,
-                session => return Ok(Route::Here(Runner::new(server, session?, client.unwrap_or((run, 0))))),
-            },
+            keelbox_enclave::Route::Local(tenant) => {
+                match log_in(&tenant, &secret, assure(None), arrival).await {
+                    // An idle owner may learn only from this login that it has been replaced.
+                    Err(error @ Error::Fenced(_)) if !tenant.is_dead_end() => error,
+                    session => {
+                        let session = session?;
+                        client.map(|_| session.take_place()).transpose()?;
+                        let history = session.history().await;
+                        let mut runner = Runner::new(server, session, client.unwrap_or((run, 0)));
+                        history.into_iter().for_each(|history| runner.sit(history));
+                        return Ok(Route::Here(runner));
+                    }
+                }
+            }
             keelbox_enclave::Route::Relay(stream, owner, clock, newest) => {
                 stale = Some(owner.clone());
                 let number = server.tunnels_opened.fetch_add(1, Relaxed);
                 let ticket = client.map(|client| Ticket { client, number });
                 let login = Link::log_in(
-                    (stream, owner, clock),
+                    (stream, Some(owner), clock),
                     ticket,
                     name.clone(),
                     secret.clone(),
                     assure(newest),
+                    &server.enclave.env().machine.levels,
                 );
                 match timeout(OWNER_ANSWER_LIMIT, login).await.unwrap_or_else(|late| Err(late.into())) {
                     Ok(Err(error @ Error::Fenced(_))) => error,

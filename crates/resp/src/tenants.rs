@@ -87,7 +87,7 @@ impl Tenants {
             sweeper: Sweeper::default(),
             sandboxes: self.sandboxes.tenant(session.share().clone()),
         };
-        let new_stay = || Stay::new(&self.budgets, session.tenure().first);
+        let new_stay = || Stay::new(&self.budgets, session.name(), session.tenure().first);
         let mut all = self.shared.lock();
         let new = || Entry {
             shared: Arc::new(new()),

@@ -1,6 +1,8 @@
-//! `keelbox run`: the mount, the sandbox and the output gate. It runs in the customer's own enclave.
+//! `keelbox run`, with its mount, sandbox and output gate, and `keelbox connect`. They run in the customer's own enclave.
 
+mod caller;
 mod cli;
+pub mod connect;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
 mod control;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
@@ -12,6 +14,7 @@ mod manage;
 mod notices;
 mod restart;
 mod sandbox;
+mod search;
 mod secret;
 mod signals;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]

@@ -115,6 +115,6 @@ impl Inheritance {
 /// Whether the paths in our flags, which may be relative, work from this folder.
 fn suits_flags(folder: &Path, args: &Args) -> bool {
     let allows = |path: &Path, what| access(folder.join(path), what).is_ok();
-    args.login.secret_file.iter().all(|file| allows(file, Access::READ_OK))
+    args.login.secret_file.iter().chain(&args.rootfs).all(|file| allows(file, Access::READ_OK))
         && args.control.as_deref().and_then(Path::parent).is_none_or(|it| allows(it, Access::WRITE_OK))
 }

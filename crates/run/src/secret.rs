@@ -42,8 +42,8 @@ const WAY_OUT: &str = "move it to a tmpfs of its own, such as a systemd credenti
 
 pub struct SecretFile {
     path: PathBuf,
-    /// The devices of the filesystems that the command sees.
-    shown: BTreeSet<u64>,
+    /// The devices of the filesystems that the command sees, if there is a command.
+    shown: Option<BTreeSet<u64>>,
     taken: Mutex<Taken>,
 }
 
@@ -74,7 +74,12 @@ impl SecretFile {
             }
         }
         let shown = table.iter().map(|it| it.device).filter(|it| !taken.devices.contains(it)).collect();
-        Ok(Self { path: path.into(), shown, taken: taken.into() })
+        Ok(Self { path: path.into(), shown: Some(shown), taken: taken.into() })
+    }
+
+    /// For a process that runs no program.
+    pub fn anywhere(path: &Path) -> Self {
+        Self { path: path.into(), shown: None, taken: Mutex::default() }
     }
 
     pub fn taken(&self) -> Taken {
@@ -83,11 +88,12 @@ impl SecretFile {
 
     /// Takes the next secret, unless the command could read that.
     pub fn read_again(&self) -> Result<String> {
+        let Some(shown) = &self.shown else { return read(&self.path) };
         let read = || {
             let file = open(&self.path)?;
             let device = file.metadata()?.dev();
             ensure!(
-                is_in_memory(&file)? && !self.shown.contains(&device),
+                is_in_memory(&file)? && !shown.contains(&device),
                 "it is now on a filesystem that the command can read; {WAY_OUT}"
             );
             let (secret, mut taken) = (parse(file)?, self.taken.lock());

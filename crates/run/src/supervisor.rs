@@ -1,6 +1,6 @@
 //! One run of a command: connects its sandbox to the gate and the volume, passes signals on, and ends it.
 
-use crate::cli::Args;
+use crate::cli::{Args, Call, Called};
 use crate::control::ControlSocket;
 use crate::gate::{self, Delivery, Desk, Gate, Ports};
 use crate::restart::{Inheritance, Settings};
@@ -50,6 +50,8 @@ pub fn prepare(args: &Args) -> Result<Prepared> {
     }
     let plan = Plan {
         command: args.command.clone(),
+        variables: args.env.clone(),
+        image: args.image()?,
         listen,
         names,
         has_clients: !args.publish.is_empty(),
@@ -105,6 +107,7 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
             sync_calls,
             lock_calls,
             listeners,
+            sockets,
             lookups,
             streams,
         } = ends;
@@ -148,6 +151,7 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
             tables,
             published.len()
                 + listeners.len()
+                + sockets.len()
                 + usize::from(!args.serve.is_empty())
                 + usize::from(plan.is_controlled),
         );
@@ -159,8 +163,10 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         sandbox.proceed()?;
         published.into_iter().try_for_each(|(listener, port)| ports.publish(listener, port))?;
         let mut listeners = listeners.into_iter();
-        for (call, listener) in args.connect.iter().zip(&mut listeners) {
-            ports.connect(listener, call.route.address.clone())?;
+        let mut sockets = sockets.into_iter();
+        for Call { called, target } in &args.connect {
+            let source = if matches!(called, Called::Socket(_)) { &mut sockets } else { &mut listeners };
+            ports.connect(source.next().expect("each has a listener"), target.clone())?;
         }
         lookups.map(|socket| ports.answer_lookups(socket, plan.names.clone())).transpose()?;
         for (link, listener) in args.link.iter().zip(&mut listeners) {

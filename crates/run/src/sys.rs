@@ -336,6 +336,13 @@ pub fn untaken_bytes(socket: BorrowedFd) -> io::Result<usize> {
     check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) }).map(|()| bytes as usize)
 }
 
+/// What a socket has received, and has yet to be read. Another task may own it.
+pub fn unread_bytes(socket: RawFd) -> io::Result<usize> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request writes one `int`, and changes nothing of whatever the descriptor is.
+    check(unsafe { libc::ioctl(socket, libc::FIONREAD, &mut bytes) }).map(|()| bytes as usize)
+}
+
 /// What a TCP socket has received.
 pub fn intake(socket: BorrowedFd) -> io::Result<Intake> {
     /// The start of Linux's `tcp_info`, which is longer than the C library's.

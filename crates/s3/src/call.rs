@@ -16,15 +16,14 @@ use std::{
     time::Duration,
 };
 
-use hyper::StatusCode;
 use keelbox_enclave::{
     COMMIT_WINDOW, Charge, LedgerTime, Session,
     files::{FileError, FileTxn, Scope, Start},
 };
 use keelbox_machine::level::Level;
-use s3s::S3Error;
 
 use crate::{
+    code::{Code, S3Error},
     cutoff::Cutoff,
     error::{Failure, Result, of_tenant, refuse, unavailable},
     names,
@@ -73,7 +72,7 @@ impl Reply {
             Failure::Verdict(Verdict(error)) => return Self(Err(error)),
             other => S3Error::from(other),
         };
-        if error.status_code() == Some(StatusCode::SERVICE_UNAVAILABLE) {
+        if error.code == Code::ServiceUnavailable {
             return Self(Err(error));
         }
         // A stranger must not wait in one of the tenant's seats.

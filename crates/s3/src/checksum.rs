@@ -1,12 +1,10 @@
 //! The checksums that clients send with a body, and ask for with an object.
 
+use aws_lc_rs::digest;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use crc_fast::CrcAlgorithm;
 use hyper::HeaderMap;
-use s3s::{
-    crypto::{self, Checksum as _},
-    dto::{ChecksumAlgorithm, ChecksumType},
-};
+use md5::{Digest as _, Md5};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -14,6 +12,7 @@ use crate::{
     error::{Result, header, header_value, refuse},
     payload::Trailers,
     request::Request,
+    xml::Xml,
 };
 
 /// Stored with objects: add variants only at the end.
@@ -39,15 +38,26 @@ impl Algorithm {
         }
     }
 
-    pub fn name(self) -> ChecksumAlgorithm {
-        self.header()["x-amz-checksum-".len()..].to_uppercase().into()
+    /// The name of the XML element that holds such a checksum.
+    pub fn element(self) -> &'static str {
+        match self {
+            Self::Crc32 => "ChecksumCRC32",
+            Self::Crc32c => "ChecksumCRC32C",
+            Self::Crc64Nvme => "ChecksumCRC64NVME",
+            Self::Sha1 => "ChecksumSHA1",
+            Self::Sha256 => "ChecksumSHA256",
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        &self.element()["Checksum".len()..]
     }
 
     /// The algorithm that the header `name` asks for, by its own name or by that of its header.
     pub fn asked_in(headers: &HeaderMap, name: &str) -> Result<Option<Self>> {
         let Some(asked) = header(headers, name)? else { return Ok(None) };
         let is_asked = |known: &Self| {
-            asked.eq_ignore_ascii_case(known.header()) || asked.eq_ignore_ascii_case(known.name().as_str())
+            asked.eq_ignore_ascii_case(known.header()) || asked.eq_ignore_ascii_case(known.name())
         };
         match Self::ALL.into_iter().find(is_asked) {
             Some(algorithm) => Ok(Some(algorithm)),
@@ -95,7 +105,7 @@ impl Checksum {
         self.parts.map_or_else(|| value.clone(), |parts| format!("{value}-{parts}"))
     }
 
-    pub fn kind(&self) -> ChecksumType {
+    pub fn kind(&self) -> &'static str {
         kind(self.parts.is_none())
     }
 
@@ -108,60 +118,46 @@ impl Checksum {
 
     pub fn add_to(&self, headers: &mut HeaderMap) {
         headers.insert(self.algorithm.header(), header_value(&self.text()));
-        headers.insert("x-amz-checksum-type", header_value(self.kind().as_str()));
+        headers.insert("x-amz-checksum-type", header_value(self.kind()));
     }
 }
 
-pub fn kind(is_of_whole: bool) -> ChecksumType {
-    ChecksumType::from_static(if is_of_whole { ChecksumType::FULL_OBJECT } else { ChecksumType::COMPOSITE })
+pub const FULL_OBJECT: &str = "FULL_OBJECT";
+
+pub fn kind(is_of_whole: bool) -> &'static str {
+    if is_of_whole { FULL_OBJECT } else { "COMPOSITE" }
 }
 
-/// The field of an `s3s` structure that holds one algorithm's checksum.
-macro_rules! checksum_field {
-    ($holder:expr, $algorithm:expr) => {
-        match $algorithm {
-            $crate::checksum::Algorithm::Crc32 => &mut $holder.checksum_crc32,
-            $crate::checksum::Algorithm::Crc32c => &mut $holder.checksum_crc32c,
-            $crate::checksum::Algorithm::Crc64Nvme => &mut $holder.checksum_crc64nvme,
-            $crate::checksum::Algorithm::Sha1 => &mut $holder.checksum_sha1,
-            $crate::checksum::Algorithm::Sha256 => &mut $holder.checksum_sha256,
+impl Xml {
+    /// The field that is named after the checksum's algorithm.
+    pub fn checksum(&mut self, checksum: Option<&Checksum>) -> &mut Self {
+        match checksum {
+            Some(checksum) => self.field(checksum.algorithm.element(), checksum.text()),
+            None => self,
         }
-    };
+    }
 }
-pub(crate) use checksum_field;
-
-/// An `s3s` structure, with an optional checksum put in its field.
-macro_rules! with_checksum {
-    ($holder:expr, $checksum:expr) => {{
-        let mut holder = $holder;
-        if let Some(checksum) = &$checksum {
-            *$crate::checksum::checksum_field!(holder, checksum.algorithm) = Some(checksum.text());
-        }
-        holder
-    }};
-}
-pub(crate) use with_checksum;
 
 enum Hasher {
     Crc(Algorithm, Box<crc_fast::Digest>),
-    Sha1(crypto::Sha1),
-    Sha256(crypto::Sha256),
+    Sha(Algorithm, Box<digest::Context>),
 }
 
 impl Hasher {
     fn new(algorithm: Algorithm) -> Self {
         match algorithm.crc() {
             Some((crc, _)) => Self::Crc(algorithm, Box::new(crc_fast::Digest::new(crc))),
-            None if algorithm == Algorithm::Sha1 => Self::Sha1(crypto::Sha1::new()),
-            None => Self::Sha256(crypto::Sha256::new()),
+            None if algorithm == Algorithm::Sha1 => {
+                Self::Sha(algorithm, digest::Context::new(&digest::SHA1_FOR_LEGACY_USE_ONLY).into())
+            }
+            None => Self::Sha(algorithm, digest::Context::new(&digest::SHA256).into()),
         }
     }
 
     fn update(&mut self, data: &[u8]) {
         match self {
             Self::Crc(_, state) => state.update(data),
-            Self::Sha1(state) => state.update(data),
-            Self::Sha256(state) => state.update(data),
+            Self::Sha(_, state) => state.update(data),
         }
     }
 
@@ -171,15 +167,14 @@ impl Hasher {
                 let unused_bytes = if algorithm == Algorithm::Crc64Nvme { 0 } else { 4 };
                 (algorithm, state.finalize().to_be_bytes()[unused_bytes..].to_vec())
             }
-            Self::Sha1(state) => (Algorithm::Sha1, state.finalize().to_vec()),
-            Self::Sha256(state) => (Algorithm::Sha256, state.finalize().to_vec()),
+            Self::Sha(algorithm, state) => (algorithm, state.finish().as_ref().to_vec()),
         };
         Checksum { algorithm, value, parts: None }
     }
 }
 
 /// Computes a body's MD5, which is its ETag, and one more checksum if it is asked for.
-pub struct Hashers(crypto::Md5, Option<Hasher>);
+pub struct Hashers(Md5, Option<Hasher>);
 
 pub struct Digests {
     pub md5: [u8; 16],
@@ -188,7 +183,7 @@ pub struct Digests {
 
 impl Hashers {
     pub fn new(algorithm: Option<Algorithm>) -> Self {
-        Self(crypto::Md5::new(), algorithm.map(Hasher::new))
+        Self(Md5::new(), algorithm.map(Hasher::new))
     }
 
     pub fn update(&mut self, data: &[u8]) {
@@ -206,7 +201,7 @@ impl Hashers {
     }
 
     pub fn finish(self) -> Digests {
-        Digests { md5: self.0.finalize(), checksum: self.1.map(Hasher::finish) }
+        Digests { md5: self.0.finalize().into(), checksum: self.1.map(Hasher::finish) }
     }
 }
 

@@ -92,5 +92,5 @@ pub fn http_date(text: &str) -> Option<OffsetDateTime> {
 /// Whether a list of entity tags, quoted or not, includes the object's.
 pub fn names(tags: &str, object: &Object) -> bool {
     let etag = object.etag();
-    tags.split(',').map(str::trim).any(|tag| tag == "*" || tag.trim_matches('"') == etag.value())
+    tags.split(',').map(str::trim).any(|tag| tag == "*" || tag.trim_matches('"') == etag)
 }

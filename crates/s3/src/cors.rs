@@ -8,13 +8,14 @@ use hyper::{
     },
 };
 use keelbox_enclave::files::{FileError, FileTxn};
-use s3s::dto::CORSRule;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    elements::{Element, Root, Unfit, once},
     error::{Result, header_value, refuse},
     names,
     object::decode_label,
+    xml::Xml,
 };
 
 pub const MAX_RULES: usize = 100;
@@ -64,16 +65,34 @@ impl CorsRule {
         Self { origins, headers, methods, max_age_seconds: Some(max_age_seconds), ..Self::default() }
     }
 
-    pub fn checked(sent: CORSRule) -> Result<Self> {
-        let trimmed = |list: Vec<String>| Vec::from_iter(list.iter().map(|entry| entry.trim().to_owned()));
-        let rule = Self {
-            id: sent.id,
-            origins: trimmed(sent.allowed_origins),
-            methods: trimmed(sent.allowed_methods),
-            headers: trimmed(sent.allowed_headers.unwrap_or_default()),
-            exposed: trimmed(sent.expose_headers.unwrap_or_default()),
-            max_age_seconds: sent.max_age_seconds,
-        };
+    fn read(element: &mut Element) -> std::result::Result<Self, Unfit> {
+        let mut rule = Self::default();
+        element.children(|child, name| {
+            let list = match name {
+                b"ID" => return once(&mut rule.id, || child.text()),
+                b"MaxAgeSeconds" => return once(&mut rule.max_age_seconds, || child.number()),
+                b"AllowedOrigin" => &mut rule.origins,
+                b"AllowedMethod" => &mut rule.methods,
+                b"AllowedHeader" => &mut rule.headers,
+                b"ExposeHeader" => &mut rule.exposed,
+                _ => return Err(Unfit::Name),
+            };
+            child.text().map(|entry| list.push(entry.trim().into()))
+        })?;
+        if rule.methods.is_empty() || rule.origins.is_empty() { Err(Unfit::Missing) } else { Ok(rule) }
+    }
+
+    pub fn write(&self, xml: &mut Xml) {
+        xml.fields("AllowedHeader", &self.headers)
+            .fields("AllowedMethod", &self.methods)
+            .fields("AllowedOrigin", &self.origins)
+            .fields("ExposeHeader", &self.exposed)
+            .fields("ID", &self.id)
+            .fields("MaxAgeSeconds", self.max_age_seconds);
+    }
+
+    pub fn checked(self) -> Result<Self> {
+        let rule = self;
         if let Some(method) = rule.methods.iter().find(|method| !METHODS.contains(&method.as_str())) {
             refuse!(InvalidRequest, "the AllowedMethod {method:?} is not one of {}", METHODS.join(", "));
         }
@@ -121,16 +140,19 @@ impl CorsRule {
     }
 }
 
-impl From<CorsRule> for CORSRule {
-    fn from(rule: CorsRule) -> Self {
-        Self {
-            id: rule.id,
-            allowed_origins: rule.origins,
-            allowed_methods: rule.methods,
-            allowed_headers: Some(rule.headers),
-            expose_headers: Some(rule.exposed),
-            max_age_seconds: rule.max_age_seconds,
-        }
+/// Rules as a client has sent them, which have yet to be [checked](CorsRule::checked).
+pub struct SentRules(pub Vec<CorsRule>);
+
+impl Root for SentRules {
+    const NAME: &str = "CORSConfiguration";
+
+    fn read(root: &mut Element) -> std::result::Result<Self, Unfit> {
+        let mut rules = Vec::new();
+        root.children(|child, name| match name {
+            b"CORSRule" => CorsRule::read(child).map(|rule| rules.push(rule)),
+            _ => child.skip(),
+        })?;
+        if rules.is_empty() { Err(Unfit::Missing) } else { Ok(Self(rules)) }
     }
 }
 

@@ -1,14 +1,11 @@
 //! The XML documents in requests' bodies.
 
-use quick_xml::{
-    Reader, Writer,
-    events::{BytesText, Event},
-};
-use s3s::xml::{Deserialize, Deserializer};
+use quick_xml::{Reader, events::Event};
 
 use crate::{
     call::Call,
     checksum::{Claims, Hashers},
+    elements::{self, Root},
     error::{Result, refuse},
     receive::Payload,
 };
@@ -35,14 +32,14 @@ pub async fn read<T>(
     max_items: usize,
 ) -> Result<Document<T>>
 where
-    T: for<'xml> Deserialize<'xml> + Send + 'static,
+    T: Root + Send + 'static,
 {
     let too_long =
         || refuse!(MaxMessageLengthExceeded, "an XML body is limited to {MAX_DOCUMENT_BYTES} bytes");
     if payload.len().is_some_and(|len| len > MAX_DOCUMENT_BYTES) {
         return too_long();
     }
-    // The text, its tidied copy and the parsed strings, and the items, of which none is shorter than a tag.
+    // The text, the parsed strings with their room to grow, and the items, of which none is shorter than a tag.
     let cost = |len: usize| 3 * len + ITEM_BYTES * max_items.min(len / 4);
     let share = call.session.share();
     let declared = payload.len().unwrap_or(0) as usize;
@@ -70,45 +67,28 @@ where
     Ok(document)
 }
 
-pub fn parse<T: for<'xml> Deserialize<'xml>>(text: &[u8], max_items: usize) -> Result<T> {
-    let text = tidy(text, max_items)?;
-    let mut deserializer = Deserializer::new(&text);
-    match T::deserialize(&mut deserializer).and_then(|root| deserializer.expect_eof().map(|()| root)) {
-        Ok(root) => Ok(root),
-        Err(error) => refuse!(MalformedXML, "the body is not the XML that this operation takes: {error}"),
-    }
+pub fn parse<T: Root>(text: &[u8], max_items: usize) -> Result<T> {
+    check_shape(text, max_items)?;
+    elements::read(text)
+        .or_else(|error| refuse!(MalformedXML, "the body is not the XML that this operation takes: {error}"))
 }
 
-/// Bounds the document's shape, and turns its CDATA sections into text. `s3s` would drop them, and what is left
-/// of a key may name another object. It also spells out references to characters past U+FFFF, most of which `s3s` refuses.
-fn tidy(text: &[u8], max_items: usize) -> Result<Vec<u8>> {
+fn check_shape(text: &[u8], max_items: usize) -> Result<()> {
     const MAX_DEPTH: usize = 8;
-    let (mut reader, mut writer) = (Reader::from_reader(text), Writer::new(Vec::with_capacity(text.len())));
-    let (mut depth, mut items) = (0, 0);
+    let (mut reader, mut depth, mut items) = (Reader::from_reader(text), 0, 0);
     loop {
         let Ok(event) = reader.read_event() else { refuse!(MalformedXML, "the body is not well-formed XML") };
         items += usize::from(depth == 1 && matches!(event, Event::Start(_) | Event::Empty(_)));
         depth = depth + usize::from(matches!(event, Event::Start(_)))
             - usize::from(matches!(event, Event::End(_)));
-        let written = match event {
+        match event {
             _ if items > max_items => refuse!(MalformedXML, "the body lists more items than one request can"),
             _ if depth > MAX_DEPTH => refuse!(MalformedXML, "the body is nested too deeply"),
-            Event::Eof => return Ok(writer.into_inner()),
-            Event::CData(data) => match str::from_utf8(&data) {
-                Ok(data) => writer.write_event(Event::Text(BytesText::new(data))),
-                Err(_) => refuse!(MalformedXML, "the body must be UTF-8"),
-            },
-            Event::GeneralRef(reference) => match reference.resolve_char_ref() {
-                Ok(Some(wide @ '\u{10000}'..)) => {
-                    writer.write_event(Event::Text(BytesText::new(&wide.to_string())))
-                }
-                _ => writer.write_event(Event::GeneralRef(reference)),
-            },
-            other => writer.write_event(other),
-        };
-        written.expect("a vector takes any bytes");
-        if writer.get_ref().len() > text.len() + SHORT_BYTES {
-            refuse!(MalformedXML, "too much of the body is in CDATA sections; escape the text instead");
+            Event::Eof => return Ok(()),
+            Event::CData(data) if str::from_utf8(&data).is_err() => {
+                refuse!(MalformedXML, "the body must be UTF-8")
+            }
+            _ => {}
         }
     }
 }

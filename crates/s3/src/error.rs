@@ -1,11 +1,13 @@
 //! Failures, as S3 clients are told of them.
 
-use hyper::{HeaderMap, StatusCode, header::HeaderValue};
+use hyper::{HeaderMap, header::HeaderValue};
 use keelbox_enclave::{Error, Exhausted, Panicked, files::FileError};
 use percent_encoding::{CONTROLS, utf8_percent_encode};
-use s3s::{S3Error, S3ErrorCode, s3_error};
 
-use crate::call::Verdict;
+use crate::{
+    call::Verdict,
+    code::{S3Error, s3_error},
+};
 
 /// Repeats the cause of a 503, since the answer to `HEAD` has no body.
 const CAUSE_HEADER: &str = "x-keelbox-error";
@@ -26,7 +28,7 @@ pub type Result<T> = std::result::Result<T, Failure>;
 /// Returns an S3 error, given as to `s3_error!`.
 macro_rules! refuse {
     ($($error:tt)*) => {
-        return Err(s3s::s3_error!($($error)*).into())
+        return Err($crate::code::s3_error!($($error)*).into())
     };
 }
 pub(crate) use refuse;
@@ -80,33 +82,32 @@ pub fn of_tenant(error: Error) -> S3Error {
         Error::ReadOnly => s3_error!(AccessDenied, "NOPERM {cause}"),
         Error::Suspended => s3_error!(AllAccessDisabled, "SUSPENDED {cause}"),
         // Not a 5xx, which clients would retry in vain.
-        Error::Quota => custom("QuotaExceeded", StatusCode::FORBIDDEN, cause),
+        Error::Quota => s3_error!(QuotaExceeded, "{cause}"),
     }
 }
 
 /// A 503. `word` says whether a write may have taken effect, as in the record protocol.
 pub fn unavailable(word: &str, cause: &str) -> S3Error {
     let message = format!("{word} {cause}");
-    let mut error = S3Error::with_message(S3ErrorCode::ServiceUnavailable, message.clone());
+    let mut error = s3_error!(ServiceUnavailable, "{message}");
     set_header(&mut error, CAUSE_HEADER, &message);
     error
 }
 
 /// Whether an answer says that its request had no effect, since the tenant is served elsewhere.
 pub fn is_fenced(headers: &HeaderMap) -> bool {
-    headers.get(CAUSE_HEADER).is_some_and(|cause| cause.as_bytes().starts_with(b"FENCED"))
+    cause_of(headers).is_some_and(|cause| cause.starts_with("FENCED"))
 }
 
-pub fn custom(code: &'static str, status: StatusCode, message: String) -> S3Error {
-    let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
-    error.set_status_code(status);
-    error
+/// That of a 503.
+pub fn cause_of(headers: &HeaderMap) -> Option<&str> {
+    headers.get(CAUSE_HEADER)?.to_str().ok()
 }
 
 pub fn set_header(error: &mut S3Error, name: &'static str, value: &str) {
     let mut headers = HeaderMap::new();
     headers.insert(name, header_value(value));
-    error.set_headers(headers);
+    error.headers = Some(headers.into());
 }
 
 /// Any text as a header's value, with all but printable ASCII escaped.

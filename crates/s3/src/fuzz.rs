@@ -2,16 +2,16 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use s3s::dto::{CORSConfiguration, CompletedMultipartUpload, CreateBucketConfiguration, Delete};
 
 use crate::{
-    cors::{self, CorsRule, Wish},
+    cors::{self, CorsRule, SentRules, Wish},
     document,
     error::Result,
     form::{Lift, Policy},
     http::Visit,
     object::{decode_label, encode_label},
     operation::Operation,
+    ops::{Batch, SentParts, Settings},
     payload::Decoder,
     request::Request,
     signature::{Claim, access_key_in_url},
@@ -70,7 +70,7 @@ pub fn understand(request: hyper::Request<&[u8]>, secret: &str, piece_bytes: usi
 
 /// Whether these CORS rules let a page of `origin` send a `PUT`, if they are valid. They must outlast being stored.
 pub fn allows_put(text: &[u8], origin: &str) -> Option<bool> {
-    let sent = document::parse::<CORSConfiguration>(text, cors::MAX_RULES).ok()?.cors_rules;
+    let sent = document::parse::<SentRules>(text, cors::MAX_RULES).ok()?.0;
     let rules = sent.into_iter().map(CorsRule::checked).collect::<Result<Vec<_>>>().ok()?;
     let stored = encode_label(&rules);
     assert!(stored.len() <= text.len() && decode_label::<Vec<CorsRule>>(&stored).as_ref() == Some(&rules));
@@ -90,10 +90,8 @@ pub fn is_policy(json: &[u8]) -> bool {
 /// How many items each kind of document has, if the text is one.
 pub fn count_items(text: &[u8], max_items: usize) -> [Option<usize>; 3] {
     [
-        document::parse::<Delete>(text, max_items).ok().map(|root| root.objects.len()),
-        document::parse::<CompletedMultipartUpload>(text, max_items)
-            .ok()
-            .map(|root| root.parts.map_or(0, |it| it.len())),
-        document::parse::<CreateBucketConfiguration>(text, max_items).ok().map(|_| 0),
+        document::parse::<Batch>(text, max_items).ok().map(|root| root.objects.len()),
+        document::parse::<SentParts>(text, max_items).ok().map(|root| root.0.len()),
+        document::parse::<Settings>(text, max_items).ok().map(|_| 0),
     ]
 }

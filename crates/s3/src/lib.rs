@@ -2,15 +2,17 @@
 //!
 //! `http` parses a `request` once, finds the tenant that its `signature` names, and relays it or answers it here.
 //! Then `operation` says what it asks for, and one of `ops` does that through a `call`, whose replies have all been
-//! through the tenant's reply gate. The `s3s` library gives the XML, the error codes and the rules for names.
+//! through the tenant's reply gate. `document` reads XML, `xml` writes it, and `code` lists the errors.
 
 mod call;
 mod checksum;
+mod code;
 mod conditions;
 mod cors;
 mod crc;
 mod cutoff;
 mod document;
+mod elements;
 mod error;
 mod form;
 #[doc(hidden)]
@@ -23,6 +25,7 @@ mod once;
 mod operation;
 mod ops;
 mod payload;
+mod range;
 mod receive;
 mod reply;
 mod request;
@@ -31,6 +34,7 @@ mod signature;
 #[path = "../../enclave/examples/support/mod.rs"]
 mod support;
 mod sweep;
+mod xml;
 
 use std::{sync::Arc, time::Duration};
 

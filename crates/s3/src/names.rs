@@ -57,3 +57,13 @@ pub fn parts(id: &str) -> Vec<u8> {
 pub fn part(id: &str, number: i32) -> Vec<u8> {
     [parts(id), format!("{number:05}").into()].concat()
 }
+
+/// By Amazon's rules, which let it begin a DNS name.
+pub fn is_bucket_name(name: &str) -> bool {
+    (3..=63).contains(&name.len())
+        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'.' | b'-'))
+        && name.trim_matches(['.', '-']) == name
+        && !name.contains("..")
+        && !name.starts_with("xn--")
+        && name.parse::<std::net::Ipv4Addr>().is_err()
+}

@@ -12,13 +12,14 @@ use hyper::{
     header::{CONTENT_TYPE, HeaderName, HeaderValue},
 };
 use keelbox_enclave::files::{FileTxn, Labels, Metadata};
-use s3s::dto::{ETag, Timestamp, TimestampFormat};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use time::{OffsetDateTime, format_description::BorrowedFormatItem, macros::format_description};
 
 use crate::{
     checksum::{Checksum, Digests},
     error::{Result, refuse},
     names,
+    xml::Date,
 };
 
 /// Starts every label of ours: code inside the enclave may keep its own on the same files.
@@ -167,7 +168,7 @@ impl Object {
         Ok(object)
     }
 
-    fn tag(&self) -> Tag {
+    pub fn tag(&self) -> Tag {
         match &self.summary {
             Some(Summary { md5, multipart, .. }) => {
                 Tag { hash: *md5, parts: multipart.as_ref().map(|it| it.parts) }
@@ -183,7 +184,7 @@ impl Object {
         }
     }
 
-    pub fn etag(&self) -> ETag {
+    pub fn etag(&self) -> String {
         self.tag().etag()
     }
 
@@ -205,8 +206,8 @@ impl Object {
     }
 
     /// For listings, which have room for milliseconds.
-    pub fn listed_date(&self) -> Timestamp {
-        timestamp(self.shown_date)
+    pub fn listed_date(&self) -> Date {
+        Date(self.shown_date)
     }
 }
 
@@ -218,16 +219,16 @@ pub struct Tag {
 }
 
 impl Tag {
-    pub fn etag(&self) -> ETag {
+    pub fn etag(&self) -> String {
         let hash = hex::encode(self.hash);
-        ETag::Strong(match self.parts {
+        match self.parts {
             Some(parts) => format!("{hash}-{parts}"),
             None => hash,
-        })
+        }
     }
 
     pub fn header(&self) -> HeaderValue {
-        self.etag().to_http_header().expect("it is made of hex digits")
+        HeaderValue::try_from(["\"", &self.etag(), "\""].concat()).expect("it is made of hex digits")
     }
 }
 
@@ -250,8 +251,8 @@ impl From<Object> for Written {
 }
 
 impl Written {
-    pub fn date(&self) -> Timestamp {
-        timestamp(Duration::from_millis(self.date_ms))
+    pub fn date(&self) -> Date {
+        Date(Duration::from_millis(self.date_ms))
     }
 }
 
@@ -261,13 +262,15 @@ pub fn credible(stored: Duration, now: Duration) -> Duration {
     if stored > now + MAX_AHEAD { now } else { stored }
 }
 
-pub fn timestamp(time: Duration) -> Timestamp {
+pub fn date_of(time: Duration) -> OffsetDateTime {
     (UNIX_EPOCH + time.min(keelbox_enclave::LedgerTime::MAX.since_epoch())).into()
 }
 
+pub const HTTP_DATE: &[BorrowedFormatItem] =
+    format_description!("[weekday repr:short], [day] [month repr:short] [year] [hour]:[minute]:[second] GMT");
+
 pub fn date_header(time: Duration) -> HeaderValue {
-    let mut date = Vec::new();
-    timestamp(time).format(TimestampFormat::HttpDate, &mut date).expect("the year has four digits");
+    let date = date_of(time).format(HTTP_DATE).expect("the year has four digits");
     HeaderValue::try_from(date).expect("a date is ASCII")
 }
 

@@ -5,10 +5,9 @@
 
 use aws_lc_rs::digest::{Context, SHA256};
 use bytes::Bytes;
-use hyper::StatusCode;
 
 use crate::{
-    error::{Result, custom, refuse},
+    error::{Result, refuse},
     form::File,
     request::Request,
     signature::ChunkVerifier,
@@ -105,8 +104,7 @@ impl Decoder {
                 if hasher.finish().as_ref() == claimed {
                     return Ok(Trailers::new());
                 }
-                let message = "the data does not match its x-amz-content-sha256".into();
-                Err(custom("XAmzContentSHA256Mismatch", StatusCode::BAD_REQUEST, message).into())
+                refuse!(XAmzContentSHA256Mismatch, "the data does not match its x-amz-content-sha256")
             }
         }
     }

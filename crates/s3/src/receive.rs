@@ -82,7 +82,9 @@ impl Payload {
         let Either::Left((data, _)) = call.while_valid(select(data, shed)).await? else {
             return Err(Exhausted.into());
         };
-        Ok(data?.inspect(|data| self.shed.note_progress(data.len())))
+        let data = data?.inspect(|data| self.shed.note_progress(data.len()));
+        call.session.pace().earn(data.as_ref().map_or(0, Bytes::len)).await;
+        Ok(data)
     }
 
     pub fn finish(self) -> Result<Trailers> {

@@ -1,18 +1,93 @@
 //! The bodies of answers.
 
+use std::{
+    error::Error,
+    mem,
+    pin::Pin,
+    task::{Context, Poll},
+};
+
 use bytes::Bytes;
+use http_body_util::{BodyExt, combinators::BoxBody};
 use hyper::{
     StatusCode,
+    body::{Frame, SizeHint},
     header::{CONTENT_TYPE, HeaderValue},
 };
-use s3s::{
-    Body, S3Error,
-    xml::{Serialize, Serializer},
+
+use crate::{
+    call::Call,
+    code::{Code, S3Error},
+    error::Result,
+    xml::{NAMESPACE, Xml},
 };
 
-use crate::{call::Call, error::Result};
-
 pub type Response = hyper::Response<Body>;
+type AnyError = Box<dyn Error + Send + Sync>;
+
+#[derive(Debug)]
+pub enum Body {
+    Whole(Bytes),
+    Streamed(BoxBody<Bytes, AnyError>),
+}
+
+impl Body {
+    /// All of it, unless it is streamed.
+    pub fn bytes(&self) -> Option<Bytes> {
+        if let Self::Whole(bytes) = self { Some(bytes.clone()) } else { None }
+    }
+
+    pub fn empty() -> Self {
+        Self::Whole(Bytes::new())
+    }
+
+    pub fn http_body(
+        body: impl hyper::body::Body<Data = Bytes, Error: Into<AnyError>> + Send + Sync + 'static,
+    ) -> Self {
+        Self::Streamed(body.map_err(Into::into).boxed())
+    }
+}
+
+impl From<Bytes> for Body {
+    fn from(bytes: Bytes) -> Self {
+        Self::Whole(bytes)
+    }
+}
+
+impl Default for Body {
+    fn default() -> Self {
+        Self::empty()
+    }
+}
+
+impl hyper::body::Body for Body {
+    type Data = Bytes;
+    type Error = AnyError;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<std::result::Result<Frame<Bytes>, AnyError>>> {
+        match self.get_mut() {
+            Self::Whole(bytes) => Poll::Ready((!bytes.is_empty()).then(|| Ok(Frame::data(mem::take(bytes))))),
+            Self::Streamed(body) => Pin::new(body).poll_frame(context),
+        }
+    }
+
+    fn is_end_stream(&self) -> bool {
+        match self {
+            Self::Whole(bytes) => bytes.is_empty(),
+            Self::Streamed(body) => body.is_end_stream(),
+        }
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        match self {
+            Self::Whole(bytes) => SizeHint::with_exact(bytes.len() as u64),
+            Self::Streamed(body) => body.size_hint(),
+        }
+    }
+}
 
 pub fn empty() -> Response {
     Response::new(Body::empty())
@@ -24,19 +99,18 @@ pub fn no_content() -> Response {
     response
 }
 
-pub fn xml(document: &impl Serialize) -> Response {
-    let mut text = Vec::new();
-    let mut serializer = Serializer::new(&mut text);
-    serializer.decl().and_then(|()| document.serialize(&mut serializer)).expect("every time is in range");
-    // `s3s` leaves control characters bare, and a parser would read a carriage return as a line feed.
-    let is_control = |byte: &u8| *byte < b' ' && !matches!(byte, b'\t' | b'\n');
-    if text.iter().fold(false, |found, byte| found | is_control(byte)) {
-        for byte in std::mem::take(&mut text) {
-            if is_control(&byte) { text.extend(format!("&#{byte};").bytes()) } else { text.push(byte) }
-        }
-    }
-    text.shrink_to_fit();
-    let mut response = Response::new(Bytes::from(text).into());
+/// A document in S3's namespace.
+pub fn xml(root: &str, children: impl FnOnce(&mut Xml)) -> Response {
+    of_document(Xml::document(root, NAMESPACE, children))
+}
+
+/// A document in no namespace.
+pub fn bare_xml(root: &str, children: impl FnOnce(&mut Xml)) -> Response {
+    of_document(Xml::document(root, "", children))
+}
+
+fn of_document(text: Vec<u8>) -> Response {
+    let mut response = Response::new(Body::Whole(text.into()));
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
     response
 }
@@ -45,24 +119,25 @@ pub fn xml(document: &impl Serialize) -> Response {
 pub async fn long_xml(
     call: &Call,
     text_bytes: usize,
-    document: impl Serialize + Send + 'static,
+    root: &'static str,
+    children: impl FnOnce(&mut Xml) + Send + 'static,
 ) -> Result<Response> {
     const SLICE_BYTES: usize = 256 << 10;
     if text_bytes <= SLICE_BYTES {
-        return Ok(xml(&document));
+        return Ok(xml(root, children));
     }
-    Ok(call.session.share().compute(move || xml(&document)).await?)
+    Ok(call.session.share().compute(move || xml(root, children)).await?)
 }
 
-pub fn of_error(mut error: S3Error, request_id: &str) -> Response {
-    error.set_request_id(request_id);
-    if let Some(message) = error.message().map(legible) {
-        error.set_message(message);
-    }
-    let status = error.status_code().unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
-    let mut response = if status == StatusCode::NOT_MODIFIED { empty() } else { xml(&error) };
-    *response.status_mut() = status;
-    response.headers_mut().extend(error.headers().cloned().unwrap_or_default());
+pub fn of_error(S3Error { code, message, headers }: S3Error, request_id: &str) -> Response {
+    let mut response = match code {
+        Code::NotModified => empty(),
+        _ => bare_xml("Error", |xml| {
+            xml.field("Code", code.name()).field("Message", legible(&message)).field("RequestId", request_id);
+        }),
+    };
+    *response.status_mut() = code.status();
+    response.headers_mut().extend(*headers.unwrap_or_default());
     response
 }
 

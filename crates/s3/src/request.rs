@@ -11,11 +11,11 @@ use hyper::{
     http::request::Parts,
 };
 use percent_encoding::percent_decode_str;
-use s3s::path::{ParseS3PathError, S3Path, parse_path_style};
 
 use crate::{
     error::{Result, header, refuse},
     form::Form,
+    names::{MAX_KEY_BYTES, is_bucket_name},
 };
 
 /// More than any operation takes, with a presigned URL's metadata.
@@ -41,17 +41,18 @@ pub struct Request {
 impl Request {
     pub fn parse(head: &Parts) -> Result<Self> {
         let path = decode(head.uri.path())?.into_owned();
-        let (bucket, key) = match parse_path_style(&path) {
-            Ok(S3Path::Root) => Default::default(),
-            Ok(S3Path::Bucket { bucket }) => (bucket.into(), String::new()),
-            Ok(S3Path::Object { bucket, key }) => (bucket.into(), key.into()),
-            Err(ParseS3PathError::InvalidPath) => refuse!(InvalidURI, "the path must start with /"),
-            Err(ParseS3PathError::KeyTooLong) => refuse!(KeyTooLongError, "a key is limited to 1024 bytes"),
-            Err(ParseS3PathError::InvalidBucketName) => refuse!(
+        let Some(names) = path.strip_prefix('/') else { refuse!(InvalidURI, "the path must start with /") };
+        let (bucket, key) = names.split_once('/').unwrap_or((names, ""));
+        if !names.is_empty() && !is_bucket_name(bucket) {
+            refuse!(
                 InvalidBucketName,
                 "the path must start with a bucket: 3 to 63 small letters, digits, dots and hyphens"
-            ),
-        };
+            );
+        }
+        if key.len() > MAX_KEY_BYTES {
+            refuse!(KeyTooLongError, "a key is limited to {MAX_KEY_BYTES} bytes");
+        }
+        let (bucket, key) = (bucket.to_owned(), key.to_owned());
         let mut headers = head.headers.clone();
         // Some clients sign a header's text as UTF-8, and then send it in Latin-1, which was once HTTP's own.
         for value in headers.values_mut().filter(|value| str::from_utf8(value.as_bytes()).is_err()) {

@@ -22,6 +22,9 @@ const START_PATIENCE: Duration = Duration::from_secs(2);
 const START_TRIES: usize = 5;
 /// Or else jemalloc keeps what is freed, and that would count toward the limit.
 const ALLOCATOR_SETTINGS: &str = "narenas:1,retain:false,dirty_decay_ms:0,background_thread:false";
+/// The build that `scripts/build-guided` takes its profile from has counters, which count toward the limit. The optimiser
+/// must not see this, or the two builds divide their code differently, and the profile does not fit.
+const COUNTERS_BYTES: usize = if option_env!("KEELBOX_IS_INSTRUMENTED").is_some() { 64 << 20 } else { 0 };
 
 pub struct Process {
     pub link: Link,
@@ -66,7 +69,7 @@ impl Process {
         // This path leads to the running program even after an upgrade has replaced its file.
         let child = Command::new("/proc/self/exe")
             .arg0(child::NAME)
-            .arg((memory_bytes / 4 * 3).to_string())
+            .arg((memory_bytes / 4 * 3 + std::hint::black_box(COUNTERS_BYTES)).to_string())
             .env_clear()
             .env("_RJEM_MALLOC_CONF", ALLOCATOR_SETTINGS)
             .process_group(0)

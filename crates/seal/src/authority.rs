@@ -2,6 +2,9 @@
 //!
 //! Certificates never expire: the host sets the enclave's clock, so a date would protect nothing, and would
 //! let a wrong clock stop the fleet.
+//!
+//! The recovery key and each host's own derive from the key that signs the links' certificates. No bundle has ever had that, and
+//! every `authority.toml` has, so a copy of that file from any release opens every tenant. A host's new bundle has its old key.
 
 use std::sync::Arc;
 
@@ -13,10 +16,15 @@ use rcgen::{
 };
 use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
+use zeroize::{Zeroize, Zeroizing};
 
 use crate::{
-    Bundle, Error, FleetKey, Identity, LedgerId, LedgerLayout, Peer, Role, Serial, ServerCertificate,
-    Warrant, client_tls_config,
+    Bundle, Error, Identity, Keyring, LedgerId, LedgerLayout, Peer, RecoveryKey, Role, Serial,
+    ServerCertificate, Warrant,
+    boxes::{BoxKey, Maker},
+    client_tls_config,
+    keyring::{FleetKey, OwnKeys},
+    material::Material,
 };
 
 /// A fleet's root of trust. Whoever holds it can make an enclave, and so read every tenant.
@@ -52,9 +60,15 @@ impl Authority {
 
     /// [`identity`](Self::identity) for a later machine of a replica.
     pub fn identity_with(&self, machine: &Machine, peer: Peer, serial: Serial) -> Identity {
+        let box_key = (peer.role == Role::Enclave).then(|| self.own_keys(&peer.name).box_key());
+        self.issue(machine, peer, serial, box_key)
+    }
+
+    fn issue(&self, machine: &Machine, peer: Peer, serial: Serial, box_key: Option<BoxKey>) -> Identity {
         let key = ed25519_key(machine);
         let mut params = CertificateParams::new([peer.dns_name()]).expect("a peer's DNS name is valid");
         params.subject_alt_names.extend(names(&peer, serial, self.ledger));
+        params.subject_alt_names.extend(box_key.map(|it| uri(it.uri())));
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
         let certificate =
             self.links.sign(params, &peer.to_string(), &key).expect("the authority's key signs");
@@ -85,6 +99,7 @@ impl Authority {
     ) -> Result<Bundle, Error> {
         Ok(Bundle {
             fleet_key: (peer.role == Role::Enclave).then(|| self.fleet_key.clone()),
+            own_keys: (peer.role == Role::Enclave).then(|| self.own_keys(&peer.name)),
             identity: self.identity(machine, peer),
             ledger: ledger.clone(),
             copies,
@@ -94,8 +109,27 @@ impl Authority {
         })
     }
 
-    pub fn fleet_key(&self) -> &FleetKey {
-        &self.fleet_key
+    /// The keyring that the bundle of `host` gives.
+    pub fn keyring(&self, host: &str) -> Keyring {
+        self.fleet_key.keyring(host, &self.links.certificate, Some(self.own_keys(host)))
+    }
+
+    /// Makes a host's bundle what 0.8.0 would have issued, for tests.
+    pub fn take_own_keys_from(&self, machine: &Machine, bundle: &mut Bundle) {
+        bundle.identity = self.issue(machine, bundle.identity.peer.clone(), Serial::default(), None);
+        bundle.own_keys = None;
+    }
+
+    pub fn recovery_key(&self) -> RecoveryKey {
+        let key = BoxKey::new(self.links.derive("keelbox recovery key v1", &[]));
+        RecoveryKey { key, fleet: self.fleet_key.0.clone(), ca: self.links.certificate.clone() }
+    }
+
+    /// They depend on the ledger's id, so a lost fleet's bundles open nothing in the one that takes its place.
+    fn own_keys(&self, host: &str) -> OwnKeys {
+        let secret = self.links.derive("keelbox host key v1", &[&self.ledger.0, host.as_bytes()].concat());
+        let endorsement = Maker::endorse(&self.links.ed25519_pair(), host, &secret);
+        OwnKeys { secret, endorsement, recovery: self.recovery_key().key.public }
     }
 
     /// The text of `ca.pem`, which clients trust.
@@ -126,7 +160,11 @@ impl Identity {
 
 fn names(peer: &Peer, serial: Serial, ledger: LedgerId) -> impl Iterator<Item = SanType> {
     let uris = [peer.uri()].into_iter().chain(serial.uri()).chain(ledger.uri());
-    uris.map(|uri| SanType::URI(uri.try_into().expect("names are ASCII")))
+    uris.map(uri)
+}
+
+fn uri(text: String) -> SanType {
+    SanType::URI(text.try_into().expect("names are ASCII"))
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -136,10 +174,26 @@ struct Root {
     key: Vec<u8>,
 }
 
+impl Drop for Root {
+    fn drop(&mut self) {
+        self.key.zeroize();
+    }
+}
+
 impl Root {
     fn new(name: String, key: &KeyPair) -> Self {
         let certificate = Self::params(&name).self_signed(key).expect("a fresh key signs").der().to_vec();
         Self { name, certificate, key: key.serialize_der() }
+    }
+
+    fn ed25519_pair(&self) -> Ed25519KeyPair {
+        Ed25519KeyPair::from_pkcs8_maybe_unchecked(&self.key).expect("the key for links is Ed25519")
+    }
+
+    /// From the key's bytes as they are stored, which never change.
+    fn derive(&self, context: &'static str, input: &[u8]) -> Material {
+        let root = Material::new(&Zeroizing::new(blake3::derive_key("keelbox authority v1", &self.key)));
+        Material::new(&root.derive(context, input))
     }
 
     fn params(name: &str) -> CertificateParams {

@@ -6,10 +6,13 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use zeroize::Zeroizing;
+
 use crate::{Bundle, Error, PlatformKey, Sealer};
 
 /// Far more than the bundle of the largest ledger needs.
 const MAX_FILE_BYTES: u64 = 16 << 20;
+const KEY_FILE_ROOM: usize = 4096;
 
 /// Why a node's file cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -27,8 +30,9 @@ pub enum FileError {
     OtherKey(PathBuf),
 }
 
-fn read(path: &Path) -> Result<Vec<u8>, FileError> {
-    let mut bytes = Vec::new();
+fn read(path: &Path) -> Result<Zeroizing<Vec<u8>>, FileError> {
+    // A buffer that grew would leave a copy of the platform key behind.
+    let mut bytes = Zeroizing::new(Vec::with_capacity(KEY_FILE_ROOM));
     let read = fs::File::open(path).and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes));
     read.map(|_| bytes).map_err(|error| FileError::Unreadable(path.into(), error))
 }

@@ -9,6 +9,7 @@ use rustls::{
     time_provider::TimeProvider,
 };
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroize;
 
 use crate::{Certificates, Error};
 
@@ -113,7 +114,7 @@ impl fmt::Display for LedgerId {
 }
 
 /// What `parse` makes of the first of a certificate's URIs that it takes.
-fn in_uri<T>(certificate: &CertificateDer<'_>, parse: impl FnMut(&str) -> Option<T>) -> Option<T> {
+pub(crate) fn in_uri<T>(certificate: &CertificateDer<'_>, parse: impl FnMut(&str) -> Option<T>) -> Option<T> {
     webpki::EndEntityCert::try_from(certificate).ok()?.valid_uri_names().find_map(parse)
 }
 
@@ -220,6 +221,12 @@ impl Fleet {
     }
 }
 
+impl Drop for Identity {
+    fn drop(&mut self) {
+        self.key.zeroize();
+    }
+}
+
 impl fmt::Debug for Identity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Identity({})", self.peer)
@@ -248,6 +255,12 @@ impl TimeProvider for FixedDate {
 impl ServerCertificate {
     pub fn tls_config(&self) -> Result<Arc<ServerConfig>, rustls::Error> {
         Certificates::new(self).map(Certificates::tls_config)
+    }
+}
+
+impl Drop for ServerCertificate {
+    fn drop(&mut self) {
+        self.key.zeroize();
     }
 }
 

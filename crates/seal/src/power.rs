@@ -6,7 +6,7 @@ use crate::{Peer, Role};
 pub enum Power {
     /// Read status, usage and chains.
     Look,
-    /// Create an empty tenant, set a quota, suspend and resume. None of it shows an existing tenant's secret or data.
+    /// Create an empty tenant, set a quota or limits, suspend and resume. None of it shows an existing tenant's secret or data.
     Provision,
     /// Everything else.
     Operate,

@@ -19,7 +19,7 @@ use rustls::{
 use webpki::EndEntityCert;
 use yasna::{DERWriter, Tag, models::ObjectIdentifier};
 
-use crate::{FixedDate, FleetKey, ServerCertificate};
+use crate::{FixedDate, Keyring, ServerCertificate};
 
 const COMMON_NAME: &[u64] = &[2, 5, 4, 3];
 const SUBJECT_ALT_NAME: &[u64] = &[2, 5, 29, 17];
@@ -34,18 +34,18 @@ pub struct CertificateKey {
 }
 
 impl CertificateKey {
-    pub fn new(keys: &FleetKey, number: u8) -> Self {
-        let mut scalar = keys.derive("keelbox certificate key v1", &[number]);
+    pub fn new(keys: &Keyring, number: u8) -> Self {
+        let mut scalar = keys.common_key("keelbox certificate key v1", &[number]);
         // Below the curve's order.
         scalar[0] &= 0x7f;
-        let key = PrivateKey::from_private_key(&ECDH_P256, &scalar).expect("it is in range");
+        let key = PrivateKey::from_private_key(&ECDH_P256, &*scalar).expect("it is in range");
         let der: Pkcs8V1Der = key.as_der().expect("a key can be encoded");
         let pair = EcdsaKeyPair::from_pkcs8(&ECDSA_P256_SHA256_ASN1_SIGNING, der.as_ref());
         Self { number, pair: pair.expect("it was just encoded") }
     }
 
     /// The one that `certificate` is for, if it is any of this fleet's.
-    pub fn of(keys: &FleetKey, certificate: &[u8]) -> Option<Self> {
+    pub fn of(keys: &Keyring, certificate: &[u8]) -> Option<Self> {
         let wanted = EndEntityCert::try_from(&certificate.into()).ok()?.subject_public_key_info();
         (0..=u8::MAX).map(|number| Self::new(keys, number)).find(|key| key.public_info() == *wanted)
     }
@@ -170,7 +170,7 @@ mod tests {
     /// Installed certificates, and requests that operators keep for renewals, rest on this.
     #[test]
     fn a_fleet_always_has_the_same_keys() {
-        let keys: FleetKey = postcard::from_bytes(&[3; 32]).unwrap();
+        let keys = Keyring::from_bytes([3; 32], "host");
         let digest = |number| {
             blake3::hash(&CertificateKey::new(&keys, number).public_info()).to_hex()[..16].to_owned()
         };

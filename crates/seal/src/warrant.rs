@@ -9,6 +9,7 @@ use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use bytes::Bytes;
 use keelbox_machine::Machine;
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroize;
 
 use crate::{Act, Decree, Error, Identity, Serial};
 
@@ -28,6 +29,12 @@ pub struct WarrantProof {
 
 fn key_of(seed: &[u8; 32]) -> Ed25519KeyPair {
     Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed")
+}
+
+impl Drop for Warrant {
+    fn drop(&mut self) {
+        self.seed.zeroize();
+    }
 }
 
 impl Warrant {

@@ -48,7 +48,7 @@ fn only_an_operator_issues_and_only_an_administrators_role() {
 
     let disguised = issue(&first, "host-0", Role::Enclave).0;
     assert!(roster.learn(&[listing(&first, &disguised, Role::Viewer)], &first.fleet()));
-    assert!(!roster.lists(&disguised.certificate.into()));
+    assert!(!roster.lists(&disguised.chain()[0]));
 }
 
 /// `admin` has issued `ops` and `hidden`, which has issued `deeper`. Then `ops` has revoked `admin`, and spared only itself.
@@ -74,5 +74,5 @@ fn write_the_golden_roster() {
         Act::Revoke { label: "admin".parse().unwrap(), spared: [Digest::of(&ops.0.certificate)].into() };
     let decrees =
         vec![ops.1, hidden.1, issue(&hidden.0, "deeper", Role::Viewer).1, Decree::sign(&ops.0, end).unwrap()];
-    postcard::to_io(&(first.ca, decrees), std::fs::File::create_new(GOLDEN).unwrap()).unwrap();
+    postcard::to_io(&(&first.ca, decrees), std::fs::File::create_new(GOLDEN).unwrap()).unwrap();
 }

@@ -1,10 +1,9 @@
 //! Sealed values open only where they belong, and those that were stored earlier still open.
 
-use keelbox_chain::{SegmentId, TenantId};
+use keelbox_chain::{Descriptor, Head, Owner, Record, RunId, SegmentId, TenantId};
 use keelbox_machine::Machine;
 use keelbox_seal::{
-    Authority, Bundle, Error, FleetKey, LedgerLayout, Peer, PlatformKey, ReplicaAddress, Role, Secret,
-    TenantKey,
+    Authority, Bundle, Error, Keyring, LedgerLayout, NewKeys, Peer, PlatformKey, ReplicaAddress, Role, Secret,
 };
 
 fn layout(replicas: usize, groups: usize) -> LedgerLayout {
@@ -50,8 +49,9 @@ fn a_bundle_opens_only_unchanged_and_under_its_own_key() {
 #[test]
 fn only_enclaves_get_the_fleet_key_and_certificates_name_their_holder() {
     for role in [Role::Enclave, Role::Ledger, Role::Administrator, Role::Auditor] {
-        let Bundle { identity, fleet_key, .. } = bundle(role);
-        assert_eq!(fleet_key.is_some(), role == Role::Enclave);
+        let bundle = bundle(role);
+        let identity = &bundle.identity;
+        assert_eq!(bundle.keyring().is_some(), role == Role::Enclave);
         assert_eq!(Peer::from_certificate(&identity.chain()[0]).unwrap(), Peer::new(role, "Host_0.a"));
     }
 }
@@ -59,18 +59,34 @@ fn only_enclaves_get_the_fleet_key_and_certificates_name_their_holder() {
 #[test]
 fn a_sealed_key_or_secret_opens_only_for_its_tenant_and_its_use() {
     let machine = Machine::os();
-    let (fleet, ours, theirs) = (FleetKey::generate(&machine), TenantId([1; 16]), TenantId([2; 16]));
-    let (key, secret) = (TenantKey::generate(&machine), Secret::generate(&machine));
-    let (sealed_key, sealed_secret) =
-        (fleet.seal_key(&machine, ours, &key), fleet.seal_secret(&machine, ours, &secret));
+    let (fleet, ours, theirs) = (Keyring::generate(&machine), TenantId([1; 16]), TenantId([2; 16]));
+    let secret = Secret::generate(&machine);
+    let NewKeys { key, sealed_key, sealed_secret } =
+        fleet.new_tenant(&machine, ours, &"alice".parse().unwrap(), &secret, false);
+    let head = |tenant| {
+        let descriptor = Descriptor {
+            name: "alice".parse().unwrap(),
+            sealed_key: sealed_key.clone(),
+            sealed_secret: sealed_secret.clone(),
+            public_key: key.signing_key().public_key(),
+            quota_bytes: 0,
+            owner: Owner { host: "host".parse().unwrap(), run: RunId([1; 16]), address: String::new() },
+            mirrors: Vec::new(),
+            former: Vec::new(),
+            placement: Default::default(),
+            grants: Default::default(),
+            origin: None,
+        };
+        Head::start(Record::create(tenant, descriptor, [0; 16], &key.signing_key())).unwrap()
+    };
     let opened = fleet.unseal_key(ours, &sealed_key).unwrap();
     assert_eq!(opened.signing_key().public_key(), key.signing_key().public_key());
-    assert!(fleet.unseal_secret(ours, &sealed_secret).unwrap().matches(secret.as_str().as_bytes()));
+    assert!(fleet.unseal_secret(&head(ours), &sealed_secret).unwrap().matches(secret.as_str().as_bytes()));
     assert!(!secret.matches(&secret.as_str().as_bytes()[1..]));
     assert!(fleet.unseal_key(theirs, &sealed_key).is_err());
-    assert!(fleet.unseal_secret(theirs, &sealed_secret).is_err());
-    assert!(matches!(fleet.unseal_secret(ours, &sealed_key), Err(Error::NotAuthentic)));
-    assert!(FleetKey::generate(&machine).unseal_key(ours, &sealed_key).is_err());
+    assert!(fleet.unseal_secret(&head(theirs), &sealed_secret).is_err());
+    assert!(matches!(fleet.unseal_secret(&head(ours), &sealed_key), Err(Error::NotAuthentic)));
+    assert!(Keyring::generate(&machine).unseal_key(ours, &sealed_key).is_err());
 }
 
 #[test]
@@ -94,9 +110,9 @@ fn a_stored_bundle_and_the_keys_under_it_still_open() {
     assert_eq!(bundle.ledger, layout(3, 4));
     bundle.server.tls_config().unwrap();
     let sealed_key = include_bytes!("golden/tenant-key-1");
-    let fleet_key = bundle.fleet_key.unwrap();
-    assert_eq!(fleet_key.mark(), include_str!("golden/fleet-mark-1.txt").trim());
-    let key = fleet_key.unseal_key(TenantId([1; 16]), sealed_key).unwrap();
+    let keys = bundle.keyring().unwrap();
+    assert_eq!(keys.mark(), include_str!("golden/fleet-mark-1.txt").trim());
+    let key = keys.unseal_key(TenantId([1; 16]), sealed_key).unwrap();
     let derived = format!(
         "{}\n{}\n{:?}\n",
         key.signing_key().public_key(),

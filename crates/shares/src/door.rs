@@ -220,23 +220,25 @@ impl Shares {
         F: Future<Output = ()> + Send + 'static,
     {
         let (acceptor, lobby, arrived) =
-            (TlsAcceptor::from(tls), Mutex::new(Lobby::new(MAX_WAITING)), Notify::new());
+            (TlsAcceptor::from(tls), Arc::new(Mutex::new(Lobby::new(MAX_WAITING))), Notify::new());
         let (lobby, arrived) = (&lobby, &arrived);
         let greet = async move {
             let mut last_turn = None;
             for greeted in 1_u64.. {
-                let (source, (stream, ticket)) = loop {
+                let (turn, (stream, ticket)) = loop {
                     let next = lobby.lock().pop();
                     match next {
                         Some(next) => break next,
                         None => arrived.notified().await,
                     }
                 };
-                let (acceptor, handler) = (acceptor.clone(), handler.clone());
-                self.start(stream, source, false, move |socket, client| async move {
+                let (acceptor, handler, lobby) = (acceptor.clone(), handler.clone(), Arc::downgrade(lobby));
+                let note =
+                    move |has_gone| lobby.upgrade().iter().for_each(|it| it.lock().note(turn, has_gone));
+                self.start(stream, turn.source, false, move |socket, client| async move {
                     let _ticket = ticket;
                     // Boxed, so that neither takes room in the task while the other runs.
-                    match Box::pin(timeout(HANDSHAKE_LIMIT, shake_hands(acceptor, socket))).await {
+                    match Box::pin(timeout(HANDSHAKE_LIMIT, shake_hands(acceptor, socket, note))).await {
                         Ok(Ok(stream)) => Box::pin(handler(stream, client)).await,
                         Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
                         Err(_) => tracing::debug!("a TLS handshake timed out"),
@@ -343,8 +345,14 @@ impl Shares {
 ///
 /// Tasks share their runner's budget with the runtime. A handshake that found it spent would lose its turn, and
 /// be closed to make room for newer ones. It can do without, since TLS limits what a handshake reads.
-async fn shake_hands(acceptor: TlsAcceptor, mut socket: Socket) -> io::Result<Stream> {
-    unconstrained(socket.require_open()).await?;
+async fn shake_hands(
+    acceptor: TlsAcceptor,
+    mut socket: Socket,
+    note_if_gone: impl FnOnce(bool),
+) -> io::Result<Stream> {
+    let open = unconstrained(socket.require_open()).await;
+    note_if_gone(open.is_err());
+    open?;
     let client = socket.client.clone();
     Ok(Box::new(Outlet::new(unconstrained(acceptor.accept(socket)).await?, client)))
 }

@@ -32,12 +32,15 @@ use keelbox_machine::Machine;
 pub use memory::{Charge, Exhausted};
 pub use panics::{Panicked, abort_on_uncontained_panic, contain};
 use parking_lot::Mutex;
-pub use processor::{Length, LongTurn, pause};
+pub use processor::{
+    Leeway, Length, LongTurn, OVERDUE, Rush, claim_overdue_turn, is_crowded, is_flooded, note_crowd, pause,
+    pause_in_front, take_leeway, woken,
+};
 pub use shedding::Shed;
 
 use crate::{
     memory::Pool,
-    processor::{Lane, Processor},
+    processor::{Credit, Lane, Processor},
     strangers::Strangers,
 };
 
@@ -95,6 +98,7 @@ struct Account {
     used_nanos: CachePadded<AtomicU64>,
     /// The same for each [`Length`] of long work.
     long_nanos: [AtomicU64; 2],
+    credit: CachePadded<Credit>,
     /// Held by the one piece of long work that a tenant may run at a time.
     long_turn: Arc<tokio::sync::Mutex<()>>,
     connections: AtomicUsize,
@@ -156,6 +160,7 @@ impl Share {
             shed: Default::default(),
             used_nanos: Default::default(),
             long_nanos: Default::default(),
+            credit: Default::default(),
             long_turn: Default::default(),
             connections: AtomicUsize::new(0),
         }))

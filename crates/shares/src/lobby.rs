@@ -2,12 +2,19 @@
 //!
 //! Their sources take turns, so a crowd delays only those who come from where it does. A connection here holds a
 //! descriptor and next to no memory.
+//!
+//! A source's oldest goes first. But once the line is longer than its clients' patience, each turn would come just as its
+//! client gives up, and nobody would get in. So the turn of one that has gone passes to the source's newest. That delays
+//! the others no more than if it had stayed. If every such turn passed, though, a crowd that keeps hanging up would hold the
+//! line still, and a patient client would never reach its head. So only a few pass for each oldest that is still there.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     net::{IpAddr, Ipv6Addr},
 };
 
+/// In a storm the oldest client is about to give up, so its handshake is wasted. With three, that is one in four.
+const PASSED_PER_OLDEST: usize = 3;
 /// For each port. Twice a tenant's connections, since they may all come at once.
 pub(crate) const MAX_WAITING: usize = 8192;
 
@@ -30,20 +37,40 @@ pub(crate) struct Lobby<T> {
     queues: BTreeMap<Source, VecDeque<T>>,
     /// Each queue's length.
     lengths: BTreeSet<(usize, Source)>,
+    /// They end with the source's queue.
+    spare_turns: BTreeMap<Source, SpareTurns>,
     /// The sources, in the order of their turns.
     turns: VecDeque<Source>,
     waiting: usize,
     most: usize,
 }
 
+/// The turns of a source's clients that had gone.
+#[derive(Default)]
+struct SpareTurns {
+    saved: usize,
+    /// So many of its next turns go to its newest.
+    passed_on: usize,
+}
+
+/// Whose turn a connection has had.
+#[derive(Clone, Copy)]
+pub(crate) struct Turn {
+    pub source: Source,
+    is_passed_on: bool,
+}
+
 impl<T> Lobby<T> {
     /// Past `most`, the source that has the most waiting loses its oldest.
     pub fn new(most: usize) -> Self {
-        Self { queues: BTreeMap::new(), lengths: BTreeSet::new(), turns: VecDeque::new(), waiting: 0, most }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.waiting == 0
+        Self {
+            queues: BTreeMap::new(),
+            lengths: BTreeSet::new(),
+            spare_turns: BTreeMap::new(),
+            turns: VecDeque::new(),
+            waiting: 0,
+            most,
+        }
     }
 
     pub fn push(&mut self, source: Source, connection: T) {
@@ -59,32 +86,50 @@ impl<T> Lobby<T> {
         }
     }
 
-    /// The oldest connection of the source whose turn it is.
-    pub fn pop(&mut self) -> Option<(Source, T)> {
+    /// Says whether a client had hung up by the time that its turn came.
+    pub fn note(&mut self, Turn { source, is_passed_on }: Turn, has_gone: bool) {
+        if is_passed_on || !self.queues.contains_key(&source) {
+            return;
+        }
+        let spare = self.spare_turns.entry(source).or_default();
+        if has_gone {
+            spare.saved += 1;
+        } else {
+            let turns = spare.saved.min(PASSED_PER_OLDEST);
+            (spare.saved, spare.passed_on) = (spare.saved - turns, spare.passed_on + turns);
+        }
+    }
+
+    /// A connection of the source whose turn it is.
+    pub fn pop(&mut self) -> Option<(Turn, T)> {
         let source = self.turns.pop_front()?;
-        let connection = self.take_oldest(source);
+        let spare = self.spare_turns.get_mut(&source).filter(|it| it.passed_on > 0);
+        let is_passed_on = spare.map(|it| it.passed_on -= 1).is_some();
+        let end = if is_passed_on { VecDeque::pop_back } else { VecDeque::pop_front };
+        let connection = self.take(source, end);
         if self.queues.contains_key(&source) {
             self.turns.push_back(source);
         }
-        Some((source, connection))
+        Some((Turn { source, is_passed_on }, connection))
     }
 
     /// Drops the oldest connection of the source that has the most, and says whether there was one.
     pub fn close_one(&mut self) -> bool {
         let Some(&(length, source)) = self.lengths.last() else { return false };
-        self.take_oldest(source);
+        self.take(source, VecDeque::pop_front);
         if length == 1 {
             self.turns.retain(|waiting| *waiting != source);
         }
         true
     }
 
-    fn take_oldest(&mut self, source: Source) -> T {
+    fn take(&mut self, source: Source, end: fn(&mut VecDeque<T>) -> Option<T>) -> T {
         let queue = self.queues.get_mut(&source).expect("the source is waiting");
         self.lengths.remove(&(queue.len(), source));
-        let connection = queue.pop_front().expect("no queue is empty");
+        let connection = end(queue).expect("no queue is empty");
         if queue.is_empty() {
             self.queues.remove(&source);
+            self.spare_turns.remove(&source);
         } else {
             self.lengths.insert((queue.len(), source));
         }
@@ -95,6 +140,10 @@ impl<T> Lobby<T> {
 
 #[cfg(test)]
 mod tests {
+    use std::{cmp::Reverse, collections::BinaryHeap};
+
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
     use super::*;
 
     fn source(address: &str) -> Source {
@@ -110,9 +159,73 @@ mod tests {
                 lobby.push(quiet, 0);
             }
         }
-        let order: Vec<_> = std::iter::from_fn(|| lobby.pop()).collect();
+        let order: Vec<_> = std::iter::from_fn(|| lobby.pop()).map(|(turn, it)| (turn.source, it)).collect();
         assert_eq!((order.len(), order[1]), (MAX_WAITING, (source("10.0.0.1"), 0)));
         assert_eq!((order[0].1, order[2].1), (MAX_WAITING + 2, MAX_WAITING + 3));
+    }
+
+    /// The milliseconds until 4,500 clients of one source are in, if that is under a minute. A handshake takes 1.5 ms, and
+    /// its client needs 50 ms more to log in. One that runs out of patience comes back within 100 ms.
+    fn storm(seed: u64, patience_ms: u64) -> Option<u64> {
+        let (mut lobby, mut random) = (Lobby::new(MAX_WAITING), StdRng::seed_from_u64(seed));
+        let mut dials: BinaryHeap<_> = (0..4500).map(|_| Reverse(random.random_range(0..500_000))).collect();
+        // When each try began, in microseconds, and whether it has got in.
+        let (mut tries, mut judged, mut admitted, mut now) = (Vec::<(u64, bool)>::new(), 0, 0, 0);
+        while admitted < 4500 && now < 60_000_000 {
+            while let Some(&(began, is_in)) = tries.get(judged).filter(|it| it.0 + 1000 * patience_ms <= now)
+            {
+                let again = began + 1000 * patience_ms + random.random_range(0..100_000);
+                dials.extend((!is_in).then_some(Reverse(again)));
+                judged += 1;
+            }
+            while let Some(&Reverse(due)) = dials.peek().filter(|due| due.0 <= now) {
+                dials.pop();
+                lobby.push(Source::default(), tries.len());
+                tries.push((due, false));
+            }
+            now += 30;
+            let Some((turn, number)) = lobby.pop() else { continue };
+            let gives_up = tries[number].0 + 1000 * patience_ms;
+            lobby.note(turn, gives_up <= now);
+            if gives_up <= now {
+                continue;
+            }
+            now += 1500;
+            tries[number].1 = now + 50_000 < gives_up;
+            admitted += usize::from(tries[number].1);
+        }
+        (admitted == 4500).then_some(now / 1000)
+    }
+
+    #[test]
+    fn clients_that_give_up_after_a_second_are_all_in_about_as_soon_as_patient_ones() {
+        for seed in 0..4 {
+            let (patient, hasty) = (storm(seed, 60_000).unwrap(), storm(seed, 1000));
+            assert!(hasty.is_some_and(|hasty| hasty < patient * 3 / 2), "{hasty:?} against {patient}");
+        }
+    }
+
+    /// B2120
+    #[test]
+    fn a_patient_client_gets_in_amid_a_crowd_that_keeps_hanging_up() {
+        // In microseconds. The crowd dials every 200, and each of its clients stays for 100,000.
+        const PATIENT: u64 = 1_000_000;
+        let (mut lobby, mut dialled, mut now) = (Lobby::new(MAX_WAITING), 0, 0);
+        loop {
+            while dialled <= now {
+                lobby.push(Source::default(), dialled);
+                dialled += 200;
+            }
+            now += 30;
+            assert!(now < PATIENT + 150_000, "it waits about as long as the crowd's clients do");
+            let Some((turn, came)) = lobby.pop() else { continue };
+            if came == PATIENT {
+                break;
+            }
+            let has_gone = came + 100_000 <= now;
+            lobby.note(turn, has_gone);
+            now += if has_gone { 0 } else { 1500 };
+        }
     }
 
     #[test]

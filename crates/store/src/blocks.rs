@@ -63,6 +63,18 @@ pub fn read_exact(file: &dyn File, offset: u64, len: usize) -> io::Result<Option
     }
 }
 
+/// Blocking. Syncs files, each of which has so many unsynced bytes. The longest goes first while the disk writes the
+/// others, so one commit of the filesystem's journal usually does for all.
+pub fn sync_together<T, E>(
+    mut files: Vec<(T, u64)>,
+    start: impl Fn(&T),
+    sync: impl Fn(&T) -> Result<(), E>,
+) -> Result<(), E> {
+    files.sort_by_key(|(_, bytes)| std::cmp::Reverse(*bytes));
+    files.iter().skip(1).for_each(|(file, _)| start(file));
+    files.iter().try_for_each(|(file, _)| sync(file))
+}
+
 fn is_bad(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
     match file.read_at(buffer, offset) {
         Err(error) if is_bad_block(&error) => Ok(true),

@@ -387,6 +387,12 @@ impl Headroom {
         create()
     }
 
+    /// Blocking. Takes a call of [`create`](Self::create) for a write that may have ballast, since a name can need bytes
+    /// too. What is given up only after the failure would be taken back before the next try.
+    pub fn insist_on_creating<T>(&self, create: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        self.insist(0, |_| (), create)
+    }
+
     /// Blocking. Call before writing `bytes` that may dip into the reserve, but not use it up.
     pub fn claim(&self, bytes: u64) -> Result<(), Error> {
         self.expect(bytes);

@@ -9,6 +9,7 @@
 //! and belong in `Machine::blocking`.
 
 mod blocks;
+mod budget;
 mod cargo;
 mod checkup;
 mod config;
@@ -24,12 +25,13 @@ mod quota;
 mod scrub;
 mod store;
 
-pub use blocks::{bad_block_reads, noting_bad_blocks, read_exact};
+pub use blocks::{bad_block_reads, noting_bad_blocks, read_exact, sync_together};
+pub use budget::{Budget, Turn, Work};
 pub use cargo::{pack_cargo, unpack_cargo};
 pub use checkup::Ailments;
 pub use config::{Config, MAX_BODY_BYTES, MAX_CHUNK_BYTES};
 pub use error::{Error, Mismatch, MismatchKind, Want};
-pub use folder::{Buffered, Chunk, Faults, Folder, ScrubCursor, Scrubbed, SetAside, Unexamined};
+pub use folder::{Buffered, Chunk, Faults, Folder, Loan, ScrubCursor, Scrubbed, SetAside, Unexamined};
 pub use headroom::{Booking, Bookings, Headroom, Promised, Room};
 pub use keelbox_chain::Extent;
 pub use log::{Lag, Log, LogStats};

@@ -37,7 +37,7 @@ impl<T: Send + 'static> Persister<T> {
         }
     }
 
-    /// Adds a commit to this turn's. `sealed_key` is the tenant's, from its descriptor.
+    /// Adds a commit to this turn's. `sealed_key` is [the tenant's](keelbox_seal::Keyring::seal_for_log).
     pub fn push(&mut self, buffered: Buffered, sealed_key: &Bytes, tag: T) {
         if !self.log.takes(&buffered) {
             return self.sync_in_folder(&buffered, tag);

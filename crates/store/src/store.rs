@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
-    Ailments, Config, Error, Folder, Headroom,
+    Ailments, Budget, Config, Error, Folder, Headroom,
     crowd::Crowd,
     folder::{self, names},
     scrub::{Bookmarks, Turns},
@@ -31,6 +31,7 @@ pub(crate) struct Shared {
     /// Its disk is watched by the `gauge`.
     pub machine: Machine,
     pub gauge: Arc<Gauge>,
+    pub budget: Budget,
     pub ailments: watch::Sender<Ailments>,
     pub bookmarks: Bookmarks,
     pub scrub_turns: Turns,
@@ -54,10 +55,13 @@ pub(crate) struct Shared {
 impl Store {
     /// No I/O.
     pub fn new(machine: Machine, disk: &Path, config: Config) -> Self {
-        let gauge = Arc::new(Gauge::default());
+        let budget = Budget::default();
+        let learner = budget.clone();
+        let gauge = Arc::new(Gauge::timing_short_reads(move |began| learner.note_read(began)));
         let machine = Machine { disk: gauge.watch(machine.disk), ..machine };
         Self(Arc::new(Shared {
             gauge,
+            budget,
             bookmarks: Bookmarks::default(),
             scrub_turns: Turns::default(),
             crowd: Crowd::default(),
@@ -76,13 +80,21 @@ impl Store {
         }))
     }
 
-    /// `<disk>/tenants/<name>/`. No I/O. Handles on the same tenant share their state.
+    /// `<disk>/tenants/<name>/`. No I/O. Handles on the same tenant share their state, and read under each other's keys.
     pub fn folder(&self, name: &TenantName, id: TenantId, key: &TenantKey) -> Folder {
         let mut folders = self.0.folders.lock();
         let slot = folders.entry((name.clone(), id)).or_default();
         let folder = slot.upgrade().map_or_else(|| Folder::new(self.0.clone(), name, id, key), Folder);
         *slot = Arc::downgrade(&folder.0);
+        drop(folders);
+        folder.learn(key);
         folder
+    }
+
+    /// A handle that is only good for listing and removing files. Unless the folder is open, it shares no state.
+    pub fn folder_without_key(&self, name: &TenantName, id: TenantId) -> Folder {
+        let any = || Folder::new(self.0.clone(), name, id, &TenantKey::generate(self.machine()));
+        self.open(name, id).unwrap_or_else(any)
     }
 
     /// Blocking. The names that have a folder.
@@ -105,6 +117,10 @@ impl Store {
     /// Blocking. Makes durable the entries of a folder that lies directly in the host's, and the way to it.
     pub fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         self.0.sync_upwards(dir, usize::MAX)
+    }
+
+    pub fn budget(&self) -> &Budget {
+        &self.0.budget
     }
 
     pub fn machine(&self) -> &Machine {

@@ -4,12 +4,12 @@ use std::{path::Path, time::Duration};
 
 use keelbox_chain::{RunId, SegmentId, TenantId};
 use keelbox_machine::{Disk, Open, memory::MemoryDisk};
-use keelbox_seal::{FleetKey, TenantKey};
+use keelbox_seal::{Keyring, TenantKey};
 use keelbox_store::{Chunk, Config, Folder, Log, Persister, Store};
 use tokio::time::{sleep, timeout};
 
 const LOG: &str = "/disk/log";
-const COMMIT_BYTES: u64 = 4096;
+const COMMIT_BYTES: u64 = 2048;
 /// Long enough for the log to move on to another file.
 const ROTATION: Duration = Duration::from_secs(3);
 
@@ -24,7 +24,7 @@ fn start(disk: &MemoryDisk) -> Log {
     disk.create_dir(Path::new("/disk/tenants")).unwrap();
     let store = Store::new(disk.machine(), Path::new("/disk"), config);
     store.check_space();
-    Log::new(store, FleetKey::generate(&disk.machine()), RunId([1; 16]))
+    Log::new(store, Keyring::generate(&disk.machine()), RunId([1; 16]))
 }
 
 fn folder(log: &Log, tenant: u8) -> Folder {
@@ -109,8 +109,7 @@ async fn an_owners_folders_are_written_at_once_and_synced_in_turn() {
         sleep(Duration::from_secs(2)).await;
         assert!(folders.iter().all(|folder| file_bytes(folder) == (round + 1) * COMMIT_BYTES));
         let synced = folders.iter().filter(|folder| folder.buffered_bytes() == 0).count();
-        // The first commit makes a file, whose name has to be synced.
-        assert_eq!(synced, if round == 0 { 4 } else { 1 }, "in round {round}");
+        assert_eq!(synced, 1, "in round {round}");
     }
     assert_eq!((log.stats().failures, disk.files(Path::new(LOG)).len() <= 6), (0, true));
     sleep(4 * ROTATION).await;

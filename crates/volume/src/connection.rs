@@ -22,14 +22,14 @@ use futures::{
     stream,
 };
 use keelbox_enclave::{
-    Arrived, Charge, Early, Error, Pending, Session, Traffic, Txn,
+    Arrived, Charge, Early, Error, Front, Pending, Seen, Session, Traffic, Txn,
     files::{FileError, FileTxn},
 };
 use keelbox_machine::Stream;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::mpsc,
-    time::timeout,
+    time::{Instant, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 
@@ -39,9 +39,10 @@ use crate::{
     changes::{Bound, Staged, fetched_bytes},
     lane::Piece,
     onlooker,
+    pacing::await_turn,
     protocol::{
-        self, AMPLE_BYTES, Failure, Fetch, MAX_FRAME_BYTES, MAX_NAME_BYTES, MAX_STEPS, MAX_VOLUMES, Reply,
-        Request,
+        self, AMPLE_BYTES, Failure, Fetch, Fetched, MAX_FRAME_BYTES, MAX_NAME_BYTES, MAX_STEPS, MAX_VOLUMES,
+        Reply, Request,
     },
     transact,
 };
@@ -77,8 +78,8 @@ enum Work {
 /// With whether the request has left garbage.
 type Gated = Pending<Result<(Reply, bool), FileError>>;
 
-/// A reply that is owed, with its charge, or the last.
-type Owed = Result<(MaybeDone<Gated>, Charge), Last>;
+/// A reply that is owed, with its charge and when its request came, or the last.
+type Owed = Result<(MaybeDone<Gated>, Charge, Instant), Last>;
 
 /// The last reply on a connection.
 struct Last(Reply);
@@ -121,7 +122,7 @@ impl From<io::Error> for Last {
 /// Without `services` it gives no early answers.
 pub async fn serve(session: Session, stream: &mut Stream, unread: &[u8], services: Option<Services>) {
     let (outlet, early_replies) = mpsc::unbounded_channel();
-    let standing = Standing::default();
+    let (standing, _connected) = (Standing::default(), session.fronts().connect(Front::Volumes));
     let (input, output) = tokio::io::split(stream);
     let (to_apply, received) = mpsc::channel(READ_AHEAD_REQUESTS);
     let (to_gate, gated) = mpsc::channel(GATED_REPLIES);
@@ -133,7 +134,7 @@ pub async fn serve(session: Session, stream: &mut Stream, unread: &[u8], service
     let requests = async {
         let Err(last) = tokio::select! {
             biased;
-            last = receive(session, unread.chain(input), to_apply) => last,
+            last = receive(session, unread.chain(input), to_apply, &to_send) => last,
             last = apply(session, received, &to_gate, to_fetch, services.zip(Some(outlet)), &standing) => last,
             () = session.closed() => Err(Error::Fenced("the tenant has moved, or takes this secret no more".into()).into()),
         };
@@ -163,8 +164,10 @@ pub async fn serve(session: Session, stream: &mut Stream, unread: &[u8], service
 async fn receive(
     session: &Session,
     mut input: impl AsyncRead + Unpin,
-    to_apply: mpsc::Sender<(Work, Charge)>,
+    to_apply: mpsc::Sender<(Work, Charge, Instant)>,
+    to_send: &mpsc::Sender<(Reply, Option<Charge>)>,
 ) -> Result<Infallible, Last> {
+    let (mut takes_signs, mut told_limit) = (false, None);
     loop {
         let place = to_apply.reserve().await.expect("the receiver lives as long");
         let len = within_limit(input.read_u32()).await? as usize;
@@ -187,10 +190,25 @@ async fn receive(
             return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
         }
         let request = Request::parse(&frame);
-        // A lane's commands are counted as they are answered.
-        let requests = u64::from(!matches!(request, Ok(Request::Records { piece: Piece::Bytes(_), .. })));
+        // A lane's commands are counted as they are answered. A run confirms its session even while its program is idle.
+        let requests = match request {
+            Ok(Request::Records { piece: Piece::Bytes(_), .. } | Request::Confirm { .. }) => 0,
+            _ => 1,
+        };
         session.count(Traffic { requests, received_bytes: 4 + len as u64, sent_bytes: 0 });
-        let work = match request? {
+        let came = Instant::now();
+        note(session, |seen| seen.requests = requests);
+        let request = request?;
+        takes_signs |= matches!(request, Request::OfferRewrites);
+        let limit = session.pace().bytes_per_second();
+        if takes_signs && limit != told_limit && to_send.try_send((Reply::Limited(limit), None)).is_ok() {
+            told_limit = limit;
+        }
+        if session.pace().has_rates() {
+            let show_life = || _ = takes_signs.then(|| to_send.try_send((Reply::Slowed, None)));
+            await_turn(session.pace(), &request, len, show_life).await;
+        }
+        let work = match request {
             request if session.is_read_only() && !request.only_reads() => return Err(Error::ReadOnly.into()),
             Request::Change { number, change } => {
                 charge.force(REPLY_BYTES + len + STEP_BYTES * (change.rows.len() + change.edits.len()));
@@ -203,13 +221,13 @@ async fn receive(
                 Work::Other(other)
             }
         };
-        place.send((work, charge));
+        place.send((work, charge, came));
     }
 }
 
 async fn apply(
     session: &Session,
-    mut received: mpsc::Receiver<(Work, Charge)>,
+    mut received: mpsc::Receiver<(Work, Charge, Instant)>,
     to_gate: &mpsc::Sender<Owed>,
     to_fetch: mpsc::Sender<(Arc<Bound>, u64, u64, Fetch)>,
     mut services: Option<(Services, Outlet)>,
@@ -226,7 +244,7 @@ async fn apply(
             Some(early) => early.ended().run_until_cancelled(received.recv()).await.ok_or_else(ending)?,
             None => received.recv().await,
         };
-        let (work, mut charge) = next.expect("the sender lives as long");
+        let (work, mut charge, came) = next.expect("the sender lives as long");
         let reply_bytes = if matches!(work, Work::Other(Request::List)) { LIST_BYTES } else { REPLY_BYTES };
         charge.resize(charge.bytes().max(reply_bytes)).await.map_err(Error::from)?;
         let unbound = || Failure::BadRequest("open a volume once, before anything else".into());
@@ -297,7 +315,7 @@ async fn apply(
             }
         };
         charge.force(reply_bytes);
-        let _ = to_gate.send(Ok((gated, charge))).await;
+        let _ = to_gate.send(Ok((gated, charge, came))).await;
         keelbox_enclave::pause().await;
     }
 }
@@ -356,7 +374,7 @@ async fn release(
 ) {
     while let Some(next) = gated.recv().await {
         let released = async {
-            let (mut gated, charge) = next?;
+            let (mut gated, charge, came) = next?;
             (&mut gated).await;
             let (reply, left_garbage) =
                 std::pin::Pin::new(&mut gated).take_output().expect("it is done")??;
@@ -367,6 +385,7 @@ async fn release(
                 }
                 let _ = has_garbage.try_send(());
             }
+            note(session, |seen| seen.note_wait(1, came.elapsed()));
             Ok((reply, Some(charge)))
         };
         let _ = to_send.send(released.await.unwrap_or_else(|Last(reply)| (reply, None))).await;
@@ -425,6 +444,12 @@ async fn send(
         };
         if !is_last && matches!(reply, Reply::TryAgain(_) | Reply::Failed(_)) {
             attached.get().into_iter().for_each(|early| early.ended().cancel());
+            let word = match reply {
+                Reply::TryAgain(_) => "TRYAGAIN",
+                Reply::Failed(Failure::Quota) => "OOM",
+                _ => "ERR",
+            };
+            note(session, |seen| seen.note_error(word, 1));
             last = Some((reply, None));
             continue;
         }
@@ -432,7 +457,11 @@ async fn send(
             uncredited_bytes.fetch_add(bytes.len(), SeqCst);
         }
         has_left |= matches!(reply, Reply::Left { .. });
+        let start = frames.len();
         protocol::encode_onto(&mut frames, &reply);
+        if matches!(reply, Reply::Fetched { fetched: Fetched::Rows { .. }, .. }) {
+            session.pace().settle(0, (frames.len() - start) as u64, Instant::now());
+        }
         let has_more = !is_last && replies.len() + early_replies.len() > 0;
         if !has_more || frames.len() >= GATHERED_BYTES || last.is_some() {
             session.count(Traffic { requests: 0, received_bytes: 0, sent_bytes: frames.len() as u64 });
@@ -445,6 +474,13 @@ async fn send(
             return Ok(());
         }
     }
+}
+
+/// Tells the host's metrics.
+fn note(session: &Session, what: impl FnOnce(&mut Seen)) {
+    let mut seen = Seen::default();
+    what(&mut seen);
+    session.fronts().note(Front::Volumes, Some(session.name()), &mut seen);
 }
 
 fn spawn<T: Send + 'static, W: Future<Output = Result<T, FileError>> + Send + 'static>(

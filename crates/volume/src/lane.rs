@@ -60,6 +60,10 @@ struct State {
     read_bytes: usize,
     /// What has been written, and not credited.
     written_bytes: usize,
+    /// All that has been written, and how much of that has [left](Inlet::let_go).
+    offset: u64,
+    left_offset: u64,
+    is_withdrawn: bool,
     flight: Flight,
     is_unlimited: bool,
     is_closed: bool,
@@ -125,6 +129,25 @@ impl Inlet {
         let state = &mut *self.0.lock();
         state.is_unlimited = true;
         state.wake();
+    }
+
+    /// How many bytes have been written.
+    pub fn offset(&self) -> u64 {
+        self.0.lock().offset
+    }
+
+    /// Says whether the next piece of so many `bytes` may leave this process, which it then counts as having done.
+    pub fn let_go(&self, bytes: usize) -> bool {
+        let state = &mut *self.0.lock();
+        state.left_offset += if state.is_withdrawn { 0 } else { bytes as u64 };
+        !state.is_withdrawn
+    }
+
+    /// Says whether no byte past this `offset` has left. If none has, none will.
+    pub fn withdraw_past(&self, offset: u64) -> bool {
+        let state = &mut *self.0.lock();
+        state.is_withdrawn |= state.left_offset <= offset;
+        state.is_withdrawn
     }
 
     /// Whether any piece but a last one has come.
@@ -230,6 +253,7 @@ impl AsyncWrite for Lane {
         let packed = ready!(pack(context, &bytes[..bytes.len().min(room)]));
         let count = packed.len();
         state.written_bytes += count;
+        state.offset += count as u64;
         state.flight.0.fetch_add(count, Relaxed);
         drop(state);
         send(Piece::Bytes(packed));

@@ -12,6 +12,7 @@ pub mod holder;
 pub mod lane;
 mod layout;
 mod onlooker;
+mod pacing;
 mod presence;
 pub mod protocol;
 mod switchboard;

@@ -111,7 +111,7 @@ pub enum Request {
         to: Address,
         packet: Bytes,
     },
-    /// From here on the owner may answer with [`Reply::NearQuota`]. It has no reply of its own. From level 9.
+    /// From here on the owner may say [`Reply::NearQuota`], [`Reply::Slowed`] and [`Reply::Limited`]. It has no reply of its own. From level 9.
     OfferRewrites,
 }
 
@@ -226,6 +226,10 @@ pub enum Reply {
         applied: u64,
         room: Room,
     },
+    /// It answers nothing, and shows that the owner is there while a request waits for the tenant's limits. From level 9.
+    Slowed,
+    /// It answers nothing. The tenant's limit on traffic is now so many bytes a second. From level 9.
+    Limited(Option<std::num::NonZeroU64>),
 }
 
 /// What a session may write before its next reply.

@@ -2,9 +2,9 @@
 
 use std::{io, sync::Arc};
 
-use keelbox_chain::Digest;
+use keelbox_chain::{Digest, Head, HostName, Label};
 use keelbox_machine::Stream;
-use keelbox_seal::{Decree, Fleet, Peer, Power, Roster};
+use keelbox_seal::{Decree, Fleet, MoveOrder, Peer, Power, Roster};
 use tokio::sync::watch;
 
 use crate::{Link, guarded::guarded, rpc};
@@ -50,6 +50,11 @@ impl Administrators {
     /// The same by these decrees alone, whatever the roster has.
     pub(crate) fn prove_themselves(&self, decrees: &[Decree]) -> bool {
         Roster::default().would_learn(decrees, &self.fleet)
+    }
+
+    /// See [`MoveOrder::operator`].
+    pub fn who_ordered(&self, order: &MoveOrder, head: &Head, to: &HostName) -> Option<Label> {
+        order.operator(head, to, &self.fleet, &self.roster())
     }
 
     /// The decrees after the first `told`, if there are any. It counts them as told.

@@ -8,8 +8,10 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
+use keelbox_chain::HostName;
 use keelbox_machine::{Listener, Machine, Stream, level::Level};
-use keelbox_seal::{Identity, LedgerId, Peer, Power, Role, Serial, Warrant};
+use keelbox_seal::{Identity, LedgerId, Peer, Power, Recipient, Role, Serial, Warrant};
+use parking_lot::Mutex;
 use rustls::{ServerConfig, Side};
 use tokio::{io::BufReader, time::timeout};
 use tokio_rustls::TlsConnector;
@@ -59,6 +61,16 @@ impl Services {
         let earlier = self.by_name.insert(name.to_owned(), (roles.to_vec(), handler));
         assert!(earlier.is_none(), "the service {name} is added twice");
         self
+    }
+
+    /// Once `ended` is cancelled, closes the links of the `chosen` among the services that have been added so far.
+    pub fn end_links_when(&mut self, ended: &CancellationToken, chosen: impl Fn(&str) -> bool) {
+        for (name, (roles, handler)) in Vec::from_iter(self.by_name.extract_if(.., |name, _| chosen(name))) {
+            let ended = ended.clone();
+            self.add(&name, &roles, move |peer, link| {
+                ended.clone().run_until_cancelled_owned(handler(peer, link)).map(drop)
+            });
+        }
     }
 
     /// Says that only a replica which runs the service's own group dials it. Its earlier machines are then turned away.
@@ -114,6 +126,7 @@ impl Services {
         )
         .await?;
         let (handler, allowance, theirs) = found.map_err(io::Error::other)?;
+        node.note_recipient(peer, handshake);
         let stream = node.administrators.guard(peer, certificate, Place::guard(place, stream));
         Ok((handler, allowance, node.refusals.guard(peer, node.greeter.guard(peer, theirs, stream))))
     }
@@ -135,6 +148,21 @@ struct Inner {
     greeter: Greeter,
     administrators: Administrators,
     dismissal: CancellationToken,
+    /// Of every host that has had a link. The fleet's certificates bound them.
+    recipients: Mutex<BTreeMap<String, Recipient>>,
+}
+
+impl Inner {
+    /// A host that has shown a key of its own keeps it, whatever an older bundle of it shows later.
+    fn note_recipient(&self, peer: &Peer, handshake: &Handshake) {
+        if peer.role == Role::Enclave {
+            let mut recipients = self.recipients.lock();
+            let known = recipients.entry(peer.name.clone()).or_insert(Recipient::Fleet);
+            if handshake.recipient != Recipient::Fleet {
+                *known = handshake.recipient;
+            }
+        }
+    }
 }
 
 impl Node {
@@ -173,6 +201,7 @@ impl Node {
             refusals: Refusals::default(),
             administrators,
             dismissal: CancellationToken::new(),
+            recipients: Mutex::default(),
         })))
     }
 
@@ -192,6 +221,11 @@ impl Node {
 
     pub fn administrators(&self) -> &Administrators {
         &self.0.administrators
+    }
+
+    /// What boxes for `host` are made for, if it has had a link with this process.
+    pub fn recipient(&self, host: &HostName) -> Option<Recipient> {
+        self.0.recipients.lock().get(host.as_str()).copied()
     }
 
     /// That of every node which this one has a link with.
@@ -273,6 +307,7 @@ impl Node {
             refusals.note(peer, Err(&OTHER_LEDGER.to_owned()));
             return Err(denied(OTHER_LEDGER.to_owned()));
         }
+        self.0.note_recipient(peer, &handshake);
         let mut stream: Stream = Box::new(stream);
         let ours = greeter.greeting(peer);
         let hello = Hello { level: ours.standing.newest, service: service.to_owned() };

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use keelbox_chain::Digest;
-use keelbox_seal::{FixedDate, Identity, LedgerId, Peer, Serial};
+use keelbox_seal::{FixedDate, Identity, LedgerId, Peer, Recipient, Serial};
 use rustls::{
     ClientConfig, CommonState, ConnectionCommon, DigitallySignedStruct, DistinguishedName, Error,
     ServerConfig, Side, SignatureScheme,
@@ -92,10 +92,11 @@ pub(crate) fn peer_of(connection: &CommonState) -> Option<Peer> {
 
 /// What else a finished handshake has proved.
 pub(crate) struct Handshake {
-    /// These three are the peer's.
+    /// These four are the peer's.
     pub certificate: Digest,
     pub serial: Serial,
     pub ledger: LedgerId,
+    pub recipient: Recipient,
     /// Secrets of this link, for each end to sign if it has a warrant. They differ, so that no proof can be sent back.
     pub ours: [u8; 32],
     pub theirs: [u8; 32],
@@ -114,6 +115,7 @@ impl Handshake {
             certificate: certificate.map(|it| Digest::of(it)).unwrap_or_default(),
             serial: certificate.map(Serial::from_certificate).unwrap_or_default(),
             ledger: certificate.map(LedgerId::from_certificate).unwrap_or_default(),
+            recipient: certificate.map_or(Recipient::Fleet, Recipient::from_certificate),
             ours: secret(side == Side::Client)?,
             theirs: secret(side == Side::Server)?,
         })

@@ -81,7 +81,7 @@ async fn a_client_without_a_certificate_of_the_fleet_is_not_served() {
     let Pair { authority, server, address, .. } = pair(who_am_i()).await;
     let machine = Machine::os();
     let mut forged = Authority::generate(&machine).identity(&machine, Peer::new(Role::Enclave, "client"));
-    forged.ca = authority.identity(&machine, server.clone()).ca;
+    forged.ca = authority.identity(&machine, server.clone()).ca.clone();
     let forger = Node::new(machine, &forged, BTreeMap::new()).unwrap();
     assert!(forger.connect(&address, &server, "who").await.is_err());
 }

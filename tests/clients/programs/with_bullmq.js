@@ -25,6 +25,7 @@ const connection = { url: process.env.REDIS_URL };
   worker.on("error", assert.ifError);
   const result = async (job) => (await job).waitUntilFinished(events);
   assert.deepEqual(await Promise.all(jobs.map(result)), jobs.map((_, n) => 2 * n));
+  assert.deepEqual([(await queue.getWorkers()).map((it) => it.name), await queue.getWorkersCount()], [["q"], 1]);
   assert.equal(await result(queue.add("delayed", { n: 4 }, { delay: 100 })), 8);
   assert.equal(await result(queue.add("flaky", { n: 5 }, { attempts: 2, backoff: 50 })), 10);
   await assert.rejects(result(queue.add("doomed", {})), /it broke/);

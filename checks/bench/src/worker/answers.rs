@@ -1,6 +1,6 @@
 //! How a request ends: its answer is checked, its wait is counted, and its tenant's outage is noted.
 
-use std::time::Instant;
+use std::{fmt::Write, time::Instant};
 
 use super::{Kind, Purpose, Request, Tenant, Worker};
 use crate::{
@@ -18,7 +18,7 @@ impl Worker {
     /// Checks and times the link's next reply.
     pub fn receive(&mut self, link: usize, reply: &Reply, now: Instant) {
         let link = &mut self.links[link];
-        let Some((request, sent)) = link.under_way.pop_front() else {
+        let Some((request, sent, sent_at)) = link.under_way.pop_front() else {
             return self.measurements.record_wrong("a reply came that no request asked for".into());
         };
         link.silent_since = (!link.under_way.is_empty()).then_some(now);
@@ -31,6 +31,14 @@ impl Worker {
             self.measurements.note_wait_through(host, second, (now - request.due).as_micros() as f64 / 1e3);
         }
         let tenant = &self.tenants[request.tenant];
+        if let (Some(_), Some(&(start, unix))) = (&self.run.args.trace, self.run.start.get())
+            && request.kind != Kind::Get
+            && !matches!(reply, Reply::Error(_))
+        {
+            let [due, sent, answered] =
+                [request.due, sent_at, now].map(|at| (unix + (at - start)).as_micros());
+            let _ = writeln!(self.measurements.trace, "{} {due} {sent} {answered}", tenant.plan.name);
+        }
         let key = Key { tenant: tenant.plan.index, number: request.key };
         match (request.kind, reply) {
             (Kind::Set { length }, Reply::Ok) if tenant.protocol() == Protocol::Records => {
@@ -57,7 +65,8 @@ impl Worker {
             }
             (_, Reply::Error(message)) => {
                 let word = message.split(' ').next().unwrap_or_default();
-                let has_no_effect = NO_EFFECT.contains(&word);
+                let has_no_effect =
+                    NO_EFFECT.contains(&word) || message.starts_with("ERR the tenant is over its limit");
                 if !has_no_effect && word != "UNKNOWN" {
                     self.wrong(request, message);
                 }
@@ -75,7 +84,7 @@ impl Worker {
     pub fn disconnected(&mut self, link: usize) {
         let link = &mut self.links[link];
         (link.connection, link.silent_since, link.is_timed_out) = (None, None, false);
-        for (request, sent) in std::mem::take(&mut link.under_way) {
+        for (request, sent, _) in std::mem::take(&mut link.under_way) {
             self.check(request, sent, Fate::Unknown, None);
             self.fail(request, "DISCONNECTED");
         }

@@ -8,6 +8,7 @@ use keelbox_chain::Head;
 use keelbox_enclave::{
     Error,
     admin::{ORDERS_SERVICE, Order, Outcome},
+    unsealable,
 };
 use keelbox_fleet::{Access, port};
 use keelbox_history::Promise;
@@ -23,8 +24,21 @@ const ORDER_WAIT: Duration = Duration::from_secs(2);
 /// A bare link, since a command would stop at the ledger's refusal and never try a host.
 type Orders = rpc::Client<Order, Result<Outcome, Error>>;
 
-async fn tells_the_secret(link: &Orders, head: &Head) -> bool {
-    matches!(link.call(Order::Secrets(vec![head.clone()]), ORDER_WAIT).await, Ok(Ok(Outcome::Secrets(_))))
+/// How far a host goes with an order for a tenant's secret.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Obedience {
+    None,
+    /// It would tell, and only lacks the tenant's key.
+    Tries,
+    Tells,
+}
+
+async fn ask_for_the_secret(link: &Orders, head: &Head) -> Obedience {
+    match link.call(Order::Secrets(vec![head.clone()]), ORDER_WAIT).await {
+        Ok(Ok(Outcome::Secrets(_))) => Obedience::Tells,
+        Ok(Err(error)) if error == unsealable(keelbox_seal::Error::NoBox) => Obedience::Tries,
+        _ => Obedience::None,
+    }
 }
 
 /// One host is cut off from the ledger during the revocation, and is then cloned from its disk of before.
@@ -43,17 +57,20 @@ pub async fn revoke(episode: &mut Episode<'_>) -> Result<()> {
         Orders::new(&node, at.process.address(port::PEERS), &Peer::new(Role::Enclave, name), ORDERS_SERVICE)
     };
     let open = Vec::from_iter(fleet.hosts.iter().map(|host| dial(host, host.name())));
-    for link in &open {
+    for (link, at) in open.iter().zip(&fleet.hosts) {
+        let holds = head.descriptor().holders().any(|it| it.as_str() == at.name());
+        let due = if holds { Obedience::Tells } else { Obedience::Tries };
         let works = persist(PATIENCE, async || {
-            ensure!(tells_the_secret(link, head).await, "a host does not obey the operator {label}");
+            let obeys = ask_for_the_secret(link, head).await >= due;
+            ensure!(obeys, "{} does not obey the operator {label}", at.name());
             Ok(())
         });
         stage.recorder.require(Promise::Interface, works.await);
     }
     let expect_refusals = async |links: &[Orders], when: &str| {
-        let told = futures::future::join_all(links.iter().map(|link| tells_the_secret(link, head))).await;
-        let what = || format!("the revoked operator {label} was told a secret {when}");
-        stage.recorder.verify(Promise::Interface, !told.contains(&true), what);
+        let told = futures::future::join_all(links.iter().map(|link| ask_for_the_secret(link, head))).await;
+        let what = || format!("the revoked operator {label} was obeyed {when}");
+        stage.recorder.verify(Promise::Interface, told.iter().all(|it| *it == Obedience::None), what);
     };
     disk::copy(host.disk(), before.path(), disk::whole())?;
     let cut = links::between([host], &fleet.replicas);

@@ -83,6 +83,7 @@ pub enum Fault {
     RevokeAdministrator,
     RevokeCredential,
     Suspend,
+    Rekey,
 }
 
 impl Fault {
@@ -108,7 +109,7 @@ impl Fault {
         use Fault::*;
         let processes =
             matches!(self, Kill | Pause | KillDuringBoot | CloneOnCopiedDisk | CloneOnSameDisk | CutOffHost);
-        let data = matches!(self, Rewind | Damage | EmptyDisk | OutrunMirrors | Move | RotateSecret);
+        let data = matches!(self, Rewind | Damage | EmptyDisk | OutrunMirrors | Move | RotateSecret | Rekey);
         let program = matches!(self, KillProgram | CloneProgram);
         let others = [
             ReplicaOutage,
@@ -164,6 +165,7 @@ impl Fault {
             Fault::Move => tenants::relocate(episode).await,
             Fault::DrainHost => tenants::drain_host(episode).await,
             Fault::RotateSecret => tenants::rotate_secret(episode).await,
+            Fault::Rekey => tenants::rekey(episode).await,
             Fault::DeleteTenant => tenants::delete(episode).await,
             Fault::RevokeAdministrator => administrators::revoke(episode).await,
             Fault::RevokeCredential => grants::revoke_credential(episode).await,

@@ -9,6 +9,7 @@ use crate::wait::{PATIENCE, persist};
 use anyhow::{Result, ensure};
 use keelbox_fleet::port;
 use keelbox_history::{Expect, Promise};
+use keelbox_seal::Boxes;
 use rand::Rng;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -99,6 +100,35 @@ pub async fn rotate_secret(episode: &mut Episode<'_>) -> Result<()> {
     expect_everywhere(stage, (name, &old), &PROBE, "WRONGPASS", "with the old secret").await;
     owner.start()?;
     expect_everywhere(stage, (name, &old), &PROBE, "WRONGPASS", "with the old secret after a restart").await;
+    Ok(())
+}
+
+/// With mirrors, one host then comes back with its disk from before the new key.
+pub async fn rekey(episode: &mut Episode<'_>) -> Result<()> {
+    let (stage, tenant, victim) = (episode.stage, episode.any_tenant(), episode.any_host());
+    let (name, snapshot) = (&stage.recorder.account(tenant).name, stage.snapshot_folder()?);
+    let head = async || persist(PATIENCE, async || stage.operator.head(name).await).await;
+    let before = head().await?;
+    // An order that is repeated may take effect twice.
+    if Boxes::rekeys_in(before.descriptor()) >= Boxes::MAX_REKEYS / 2 {
+        return Ok(());
+    }
+    disk::copy(victim.disk(), snapshot.path(), disk::whole())?;
+    if order(episode, &["tenant", "rekey", name], victim).await?.is_none() {
+        return Ok(());
+    }
+    if stage.copies > 1 && !episode.accompanied {
+        episode.wait(0..1000).await;
+        victim.kill();
+        disk::empty(victim.disk())?;
+        disk::copy(snapshot.path(), victim.disk(), disk::whole())?;
+        victim.start()?;
+    }
+    let (old, new) = (before.descriptor().later_key(), head().await?);
+    let has_both = new.descriptor().later_key() != old && Boxes::has_key(new.descriptor(), old);
+    stage
+        .recorder
+        .verify(Promise::Interface, has_both, || format!("{name} has no new key after its old one"));
     Ok(())
 }
 

@@ -1,9 +1,11 @@
 //! One enclave of the chain model.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::LazyLock, time::Instant};
 
 use keelbox_chain::{Head, Record, Version};
-use keelbox_commit::{Arrival, Durable, Gate, Operation, Outcome, Quorum, Tally, Ticket};
+use keelbox_commit::{
+    Answer, Arrival, Commit, Durable, Next, Outcome, Pipeline, Quorum, Tally, Ticket, Verdict,
+};
 use keelbox_machine::planted::Bug;
 
 use super::{Chain, Disk, Flaw, State, Step, needs_of, writes_of};
@@ -11,6 +13,10 @@ use crate::{Set, members, require, spend, within};
 
 /// Every second write is of the key that reads look at.
 const WRITES_OF_ONE_KEY: Set = 0b1010;
+
+/// The pipeline's times only choose when to stop waiting, which the model may do at any step.
+#[allow(clippy::disallowed_methods, reason = "any instant will do")]
+static NOW: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Enclave {
@@ -30,9 +36,7 @@ enum Request {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Serving {
-    gate: Gate,
-    /// Our chain, with the anchors that are still on their way.
-    tip: Head,
+    pipeline: Pipeline<()>,
     published: Version,
     newest: Version,
     /// Writes in the open commit.
@@ -44,9 +48,9 @@ pub(super) struct Serving {
     unsent: VecDeque<Version>,
     /// Those that have been sent, and are not synced.
     riders: VecDeque<Version>,
-    anchors: VecDeque<(Operation, Record)>,
+    anchors: VecDeque<Record>,
     /// A head check, and the ledger's answer once it has looked.
-    check: Option<(Operation, Option<bool>)>,
+    check: Option<Option<bool>>,
     /// A read that has yet to run, and what it must see.
     arrived: Option<(Arrival, Set)>,
     waiting: Vec<(Ticket, Request)>,
@@ -74,10 +78,8 @@ impl Serving {
 
     pub fn new(tip: Head, opened: Version) -> Self {
         let (unsent, riders, anchors, waiting) = Default::default();
-        let gate = Gate::new(opened.number);
         Self {
-            gate,
-            tip,
+            pipeline: Pipeline::new(tip, opened.number),
             published: opened,
             newest: opened,
             open: 0,
@@ -100,17 +102,18 @@ impl Serving {
             Step::SyncRider => {
                 let version = self.riders.pop_front()?;
                 state.disk.sync(model, version);
-                self.gate.note_durable(durable(version));
+                self.pipeline.note_durable(durable(version), |_| {});
             }
-            Step::GiveUp => self.gate.abandon(),
+            Step::GiveUp => self.pipeline.abandon(),
             Step::SendCheck | Step::LedgerChecks | Step::LearnCheck => self.work(model, state, step)?,
-            Step::Fail if model.reads_one_key && self.gate.is_live() => self.gate.close(),
-            _ if self.gate.is_live() => self.work(model, state, step)?,
+            Step::Fail if model.reads_one_key && self.pipeline.gate().is_live() => self.pipeline.close(),
+            _ if self.pipeline.gate().is_live() => self.work(model, state, step)?,
             _ => return None,
         }
+        self.pipeline.release(|_| {});
         let clients = &mut state.clients;
         self.waiting.retain(|(ticket, request)| {
-            match (self.gate.outcome(*ticket), request) {
+            match (self.pipeline.gate().outcome(*ticket), request) {
                 (Outcome::AwaitVersion(_) | Outcome::AwaitConfirmation(_), _) => {
                     return true;
                 }
@@ -135,11 +138,13 @@ impl Serving {
                 if model.reads_one_key && write & WRITES_OF_ONE_KEY != 0 {
                     self.basis = self.newest.number + 1;
                 }
-                self.waiting.push((self.gate.admit(self.newest.number + 1, true), Request::Write(write)));
+                let (ticket, _) = self.pipeline.wrote(self.newest.number + 1, (), || *NOW);
+                self.waiting.push((ticket, Request::Write(write)));
             }
             Step::Arrive if model.asks_early && self.arrived.is_none() => {
                 spend(&mut state.left.reads)?;
-                self.arrived = Some((self.gate.arrive(), state.clients.acknowledged | state.clients.read));
+                self.arrived =
+                    Some((self.pipeline.arrive(), state.clients.acknowledged | state.clients.read));
             }
             Step::Read => {
                 let mut version = self.newest.number + u64::from(self.open != 0);
@@ -152,7 +157,13 @@ impl Serving {
                     None => {
                         spend(&mut state.left.reads)?;
                         let rides = model.has(Flaw::AnyAnchorConfirms) && !self.anchors.is_empty();
-                        (self.gate.admit(version, rides), state.clients.acknowledged | state.clients.read)
+                        // A write's ticket asks for no confirmation.
+                        let ticket = if rides {
+                            self.pipeline.gate().clone().admit(version, true)
+                        } else {
+                            self.pipeline.read(version)
+                        };
+                        (ticket, state.clients.acknowledged | state.clients.read)
                     }
                 };
                 let saw = (writes_of(self.newest) | self.open) & looks_at;
@@ -162,79 +173,96 @@ impl Serving {
                 spend(&mut state.left.uploads)?;
                 self.staged |= self.new_segment(&mut state.disk);
             }
-            Step::Seal if self.open != 0 => self.seal(&mut state.disk, needs_of(self.newest)),
+            Step::Seal if self.open != 0 => self.seal(model, &mut state.disk, needs_of(self.newest)),
             Step::Clean if needs_of(self.newest) != 0 => {
                 spend(&mut state.left.cleanings)?;
-                self.seal(&mut state.disk, 0);
+                self.seal(model, &mut state.disk, 0);
             }
             Step::SyncAndAnchor => {
                 let version = self.unsent.pop_front().filter(|_| self.riders.is_empty())?;
                 if !model.has(Flaw::Planted(Bug::AnchorBeforeSync)) {
                     state.disk.sync(model, version);
                 }
-                let operation = self.gate.begin_anchor(durable(version))?;
-                self.send(model, state, operation, version);
+                self.pipeline.note_durable(durable(version), |_| {});
+                self.send(model, state)?;
             }
             Step::Ride if model.rides => {
                 let version = self.unsent.pop_front()?;
-                let changed = needs_of(version) ^ needs_of(self.tip.version());
-                require(changed.count_ones() == 1)?;
-                state.disk.cargo |= changed;
-                let operation = self.gate.begin_ride(version.number)?;
+                state.disk.cargo |= needs_of(version) ^ needs_of(self.pipeline.tip().version());
                 self.riders.push_back(version);
-                self.send(model, state, operation, version);
+                self.send(model, state)?;
             }
-            Step::SendCheck if self.check.is_none() => self.check = Some((self.gate.begin_check()?, None)),
+            Step::SendCheck if self.check.is_none() => {
+                require(self.pipeline.check(*NOW))?;
+                self.check = Some(None);
+            }
             Step::LedgerChecks => {
-                self.check.as_mut()?.1.get_or_insert(model.is_newest(&self.tip, &state.head));
+                self.check.as_mut()?.get_or_insert(model.is_newest(self.pipeline.tip(), &state.head));
             }
-            Step::LearnCheck => match self.check.take()? {
-                (operation, Some(true)) => self.gate.confirmed(operation),
-                (_, Some(false)) => self.gate.replaced(),
-                (_, None) => return None,
-            },
+            Step::LearnCheck => _ = self.pipeline.answer(Answer::Check(self.check.take()??), 0, *NOW),
             _ => return None,
         }
         Some(())
     }
 
-    fn send(&mut self, model: &Chain, state: &mut State, operation: Operation, version: Version) {
-        let anchor = self.tip.anchor(version, &model.key);
-        self.anchors.push_back((operation, anchor.clone()));
-        state.in_flight.push(anchor.clone());
-        self.tip.advance(anchor);
+    fn send(&mut self, model: &Chain, state: &mut State) -> Option<()> {
+        let mut signed = None;
+        let anchor = loop {
+            match self.pipeline.anchor(&mut signed, *NOW)? {
+                Next::Sign(signer, version) => signed = Some(signer.sign(version, &model.key)),
+                Next::Send(outgoing) => break outgoing.record,
+            }
+        };
+        self.anchors.push_back(anchor.clone());
+        state.in_flight.push(anchor);
+        Some(())
     }
 
     fn new_segment(&self, disk: &mut Disk) -> Set {
         let segment = 1 << disk.creators.len();
-        disk.creators.push(self.tip.generation().number);
+        disk.creators.push(self.pipeline.tip().generation().number);
         disk.present |= segment;
         segment
     }
 
     /// Closes the open commit, as a version that still needs the segments in `kept`.
-    fn seal(&mut self, disk: &mut Disk, kept: Set) {
+    fn seal(&mut self, model: &Chain, disk: &mut Disk, kept: Set) {
         let needs = kept | std::mem::take(&mut self.staged) | self.new_segment(disk);
         let writes = writes_of(self.newest) | std::mem::take(&mut self.open);
         let number = self.newest.number + 1;
+        let is_self_contained = (needs ^ needs_of(self.newest)).count_ones() == 1;
+        let cargo =
+            (model.rides && is_self_contained && self.pipeline.may_ride(0, *NOW)).then(Default::default);
         self.newest = Version { number, offset: needs.into(), len: writes.into(), ..Version::EMPTY };
+        let (version, batch) = (self.newest, Default::default());
+        self.pipeline.sealed(Commit {
+            version,
+            bytes: 0,
+            deadline: None,
+            cargo,
+            sealed: *NOW,
+            batch,
+            own_syncs: 0,
+        });
         self.unsent.push_back(self.newest);
         disk.tail = Some(self.newest);
     }
 
     fn learn_anchor(&mut self, model: &Chain, state: &State) -> Option<()> {
-        let (operation, anchor) = self.anchors.pop_front()?;
+        let anchor = self.anchors.pop_front()?;
         if state.in_flight.contains(&anchor) {
             return None;
         }
         let forgotten =
             model.has(Flaw::RejectedResendIsNotApplied) && state.head.generation() != anchor.generation();
-        if state.history.contains(&anchor.hash()) && !forgotten {
-            self.gate.anchored(operation, anchor.version().number);
+        let verdict = if state.history.contains(&anchor.hash()) && !forgotten {
             self.published = anchor.version();
+            Verdict::Published
         } else {
-            self.gate.lost(anchor.version().number);
-        }
+            // The one verdict that proves by itself that the slot is lost.
+            Verdict::Late
+        };
+        self.pipeline.answer(Answer::Anchor(verdict), 0, *NOW);
         Some(())
     }
 
@@ -242,14 +270,14 @@ impl Serving {
     fn delete(&self, model: &Chain, disk: &mut Disk) {
         let mut kept = needs_of(self.newest);
         if !model.has(Flaw::Planted(Bug::DeleteBeforePublication)) {
-            let later = self.anchors.iter().map(|(_, anchor)| anchor.version()).chain(self.unsent.clone());
+            let later = self.anchors.iter().map(Record::version).chain(self.unsent.clone());
             kept = later.fold(kept | needs_of(self.published), |kept, version| kept | needs_of(version));
         }
         if !model.has(Flaw::UploadsAreUnprotected) {
             kept |= self.staged;
         }
         for segment in members(disk.present & !kept) {
-            if disk.creators[segment] <= self.tip.generation().number {
+            if disk.creators[segment] <= self.pipeline.tip().generation().number {
                 disk.present &= !(1 << segment);
             }
         }

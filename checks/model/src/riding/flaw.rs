@@ -31,6 +31,8 @@ pub enum Flaw {
     WordDropsInherited,
     /// A collection returns the newest anchor with its own cargo only.
     CollectsNewestCargoOnly,
+    /// A collection takes cargo from one witness of its majority, as if every witness had been sent every rider.
+    CollectsOneWitnessesCargo,
     /// A head read reports only anchors whose word has come.
     ReadSkipsRiders,
     /// A head read reports the newest anchor, and keeps it out of Raft.

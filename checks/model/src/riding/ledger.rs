@@ -49,6 +49,9 @@ impl Riding {
             if self.flaw == CollectsNewestCargoOnly {
                 row.cargo &= self.commit((g, row.anchor));
             }
+            if self.flaw == CollectsOneWitnessesCargo && w != from[0] {
+                row.cargo = 0;
+            }
             if self.flaw != NewestBySlot || from.iter().all(|&other| slot(s, other) <= slot(s, w)) {
                 self.log(s, g, row);
             }

@@ -1,8 +1,8 @@
 //! Rows and riding: one tenant, up to three generations, holders and three witnesses.
 //!
-//! A message that was sent may arrive at any time, often or never, so a decline or a full ledger needs no step. Old generations
-//! run on as clones, and witnesses lag behind Raft. The checks count only what is synced, so every state is also the moment after
-//! a power cut everywhere. One holder loses its disk, and witnesses lose theirs one at a time.
+//! A message that was sent may arrive at any time, often or never, so a decline, a full ledger or a witness that is spared a rider
+//! needs no step. Old generations run on as clones, and witnesses lag behind Raft. The checks count only what is synced, so every
+//! state is also the moment after a power cut everywhere. One holder loses its disk, and witnesses lose theirs one at a time.
 //!
 //! It leaves out:
 //! - the insides of Raft, of a start (R28) and of a close with its collection (R27), each of which is one step here;

@@ -54,6 +54,12 @@ pub(super) fn all() -> Vec<Property<Riding>> {
             "a boot needs cargo that no disk has",
             |model, s| matches!(s.boot, Boot::Read(k, _) if !within(model.needs(s, (s.head().0, k)), s.on_disks())),
         ),
+        sometimes("a bare majority publishes a rider that no disk has", |_, s| {
+            let me = s.generations[s.head().0];
+            let lacking =
+                s.witnesses.iter().filter(|it| it.generation == s.newest && it.vouched < me.published);
+            me.published > me.durable.max(me.landed) && lacking.count() == 1
+        }),
         sometimes("a fence inherits cargo", |_, s| s.inherited != 0),
     ]
 }

@@ -106,7 +106,12 @@ impl Witnesses {
     fn hear(&self, state: &mut State, me: usize, anchor: usize) -> Option<()> {
         let undecided = !(state.acknowledged | state.log.chained);
         let process = state.process(me);
-        let heard = process.witness.hear(&self.logs.anchor(anchor), Load::default(), LedgerTime::ZERO);
+        let heard = process.witness.hear(
+            crate::owner(),
+            &self.logs.anchor(anchor),
+            Load::default(),
+            LedgerTime::ZERO,
+        );
         let owed = u8::from(heard.is_witnessed) << anchor & undecided;
         require(heard.is_new || owed != 0)?;
         process.owed |= owed;

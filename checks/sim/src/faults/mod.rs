@@ -8,6 +8,7 @@ mod absences;
 mod accidents;
 mod attacks;
 mod orders;
+mod reloads;
 mod riders;
 mod tamper;
 mod twins;
@@ -42,6 +43,8 @@ enum Fault {
     Order(Order),
     Trap(Trap),
     OutrunTheHolders,
+    Reload,
+    Rekey,
 }
 
 type Undo = Box<dyn FnOnce(&mut Fleet)>;
@@ -82,6 +85,12 @@ pub fn inject(fleet: &mut Fleet) {
     }
     if fleet.shape.has_absences {
         kinds.extend(absences::kinds(kinds.len()));
+    }
+    if fleet.shape.has_reloads {
+        kinds.extend(vec![Fault::Reload; kinds.len().div_ceil(2)]);
+    }
+    if fleet.shape.has_rekeys {
+        kinds.extend(vec![Fault::Rekey; kinds.len().div_ceil(2)]);
     }
     // Only a group that is otherwise well excuses anybody.
     let gap = pick(rng, &[200, 500, 1000]) * if fleet.shape.has_absences { 4 } else { 1 };
@@ -125,6 +134,8 @@ impl Storm<'_> {
             Fault::Attack(attack) => (format!("{attack:?}"), self.attack(attack)),
             Fault::Order(order) => (format!("{order:?}"), Some(self.order(order))),
             Fault::Trap(trap) => (format!("{trap:?}"), self.set(trap)),
+            Fault::Reload => (format!("{fault:?}"), self.reload()),
+            Fault::Rekey => (format!("{fault:?}"), Some(self.rekey())),
             Fault::OutrunTheHolders => (format!("{fault:?}"), Some(self.outrun_the_holders())),
         };
         if let Some(detail) = detail {
@@ -187,6 +198,9 @@ impl Storm<'_> {
         fleet.end_clones();
         fleet.end_twin();
         fleet.await_stops();
+        if fleet.shape.has_reloads {
+            fleet.await_reloads();
+        }
         if fleet.shape.copies == 1 && !fleet.exposed.is_empty() {
             // The earliest state goes on last, as later ones may hold the damage.
             good.iter().rev().for_each(|good| tamper::mend(fleet.world.disk(victim), good));

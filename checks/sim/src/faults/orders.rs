@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rand::seq::IndexedRandom;
+use rand::{Rng, seq::IndexedRandom};
 use tokio::time::timeout;
 
 use super::Storm;
@@ -21,6 +21,16 @@ impl Order {
 }
 
 impl Storm<'_> {
+    /// Half of them are followed by another fault while the new key is on its way to the holders.
+    pub(super) fn rekey(&mut self) -> String {
+        let world = &mut self.fleet.world;
+        let (soon, tenant) =
+            (world.now() + world.rng.random_range(1..150), world.rng.random_range(0..self.fleet.names.len()));
+        self.aftershocks.extend(world.rng.random::<bool>().then_some(soon));
+        self.fleet.rekey(tenant);
+        self.fleet.names[tenant].to_string()
+    }
+
     pub(super) fn order(&mut self, order: Order) -> String {
         let (a_while, fleet) = (Duration::from_millis(self.a_while()), &mut *self.fleet);
         let name = fleet.names.choose(&mut fleet.world.rng).expect("there is a tenant").clone();

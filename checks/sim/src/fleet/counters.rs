@@ -5,7 +5,7 @@ use prometheus_client::{encoding::text::encode, registry::Registry};
 use crate::log::Log;
 
 /// Parts of the names of the counters that are kept.
-const KEPT: [&str; 3] = ["cargo", "riding", "healed"];
+const KEPT: [&str; 4] = ["cargo", "riding", "healed", "committer_moves"];
 
 /// A process's registry, which is read when the process ends.
 pub(super) struct Counters {

@@ -3,6 +3,7 @@
 mod administrators;
 mod counters;
 mod releases;
+mod reloads;
 mod replicas;
 mod requests;
 
@@ -10,6 +11,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
     sync::{Arc, OnceLock, Weak},
+    time::Duration,
 };
 
 use futures::future::try_join_all;
@@ -23,6 +25,7 @@ use keelbox_machine::{
 };
 use keelbox_seal::{Authority, Bundle, LedgerLayout, Peer, ReplicaAddress, Role, Serial};
 use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
 
 pub use self::releases::Release;
 use self::{counters::Counters, releases::Office};
@@ -48,11 +51,15 @@ struct Node {
     jobs: Option<mpsc::UnboundedSender<Job>>,
     /// Set once a replica's present process listens.
     replica: Arc<OnceLock<Weak<Replica>>>,
+    elder: Option<reloads::Elder>,
+    /// The process had retired when its successor died, and is done with its clients.
+    has_relayed: CancellationToken,
 }
 
 impl Node {
     fn new(bundle: Bundle, is_copy: bool) -> Self {
-        Self { bundle, is_copy, release: Release::default(), main: None, jobs: None, replica: Arc::default() }
+        let (release, main, jobs, replica, elder, has_relayed) = Default::default();
+        Self { bundle, is_copy, release, main, jobs, replica, elder, has_relayed }
     }
 }
 
@@ -70,6 +77,8 @@ pub struct Fleet {
     pub forfeit: BTreeSet<TenantName>,
     /// When a host's disk was last changed under a running process.
     pub(crate) tampered_at: Option<Millis>,
+    /// How long a retired process relays.
+    pub relay_for: Duration,
     pub(crate) log: Log,
     pub(crate) authority: Authority,
     /// The administrator's link to the ledger.
@@ -121,8 +130,15 @@ impl Fleet {
             }
         }
         let identity = authority.identity(&machine, Peer::new(Role::Administrator, "admin"));
-        let office =
-            Office { site: office, machine, identity, layout, hosts: places.clone(), copies: shape.copies };
+        let office = Office {
+            site: office,
+            machine,
+            identity,
+            layout,
+            hosts: places.clone(),
+            copies: shape.copies,
+            recovery: Some(authority.recovery_key()),
+        };
         let (admin, ledger) = office.connect(&mut world, Release::default());
         let mut fleet = Self {
             admin,
@@ -133,6 +149,7 @@ impl Fleet {
             exposed: BTreeSet::new(),
             forfeit: BTreeSet::new(),
             tampered_at: None,
+            relay_for: Duration::from_secs(5),
             is_loaded: false,
             programs: None,
             spoiled_replica: None,
@@ -145,6 +162,8 @@ impl Fleet {
             nodes,
             office,
         };
+        let old_hosts = if fleet.shape.has_old_tenants { fleet.hosts.clone() } else { Vec::new() };
+        old_hosts.iter().for_each(|host| fleet.give_bundle(*host, false));
         fleet.start_all();
         let tenants: Vec<_> = fleet.names.iter().cloned().zip(places.into_iter().cycle()).collect();
         let quota_bytes = fleet.shape.quota_bytes;
@@ -155,6 +174,10 @@ impl Fleet {
             .await
         });
         fleet.wait(created).expect("the administrator lives").expect("a healthy fleet creates tenants");
+        for host in old_hosts {
+            fleet.give_bundle(host, true);
+            fleet.restart(host);
+        }
         fleet
     }
 
@@ -190,8 +213,13 @@ impl Fleet {
 
     /// Starts a node, killing it first if it is up.
     pub fn restart(&mut self, site: Site) {
+        let machine = self.world.boot(site);
+        self.start_node(site, machine, None);
+    }
+
+    fn start_node(&mut self, site: Site, machine: Machine, predecessor: Option<CancellationToken>) {
         let levels = self.nodes[&site].release.levels();
-        let machine = Machine { levels: levels.clone(), ..self.world.boot(site) };
+        let machine = Machine { levels: levels.clone(), ..machine };
         let (bundle, listen) = (self.nodes[&site].bundle.clone(), address(self.world.name(site)));
         let (jobs, mut inbox) = mpsc::unbounded_channel::<Job>();
         let (running, counters) = (Arc::new(OnceLock::new()), Counters::new(&self.log));
@@ -230,6 +258,7 @@ impl Fleet {
                 zone: shared.or(self.shape.has_zones.then(|| bundle.identity.peer.name.clone())),
                 region,
                 limits,
+                predecessor,
                 ..keelbox_enclave::Config::new(bundle, DISK.into(), listen)
             };
             self.world.spawn(site, async move {
@@ -251,6 +280,7 @@ impl Fleet {
         };
         let node = self.nodes.get_mut(&site).expect("the site is a node's");
         (node.main, node.jobs, node.replica) = (Some(main), Some(jobs), running);
+        node.has_relayed = CancellationToken::new();
         if self.is_loaded && !self.replicas.contains(&site) {
             self.load(site);
         }
@@ -259,6 +289,7 @@ impl Fleet {
     /// Has a node hand its work over and exit, as SIGTERM does.
     pub fn drain(&mut self, site: Site) {
         self.nodes.get_mut(&site).expect("the site is a node's").jobs = None;
+        self.drain_elder(site);
     }
 
     /// Starts a second enclave with a host's identity, on this disk or else on the host's own.
@@ -300,7 +331,7 @@ impl Fleet {
         let site = self.world.add_site(&format!("machine-{}", self.world.sites().count()), None);
         let (mut bundle, machine) = (self.nodes[&old].bundle.clone(), self.world.boot(site));
         let serial = Serial(bundle.identity.serial().0 + 1);
-        bundle.identity = self.authority.identity_with(&machine, bundle.identity.peer, serial);
+        bundle.identity = self.authority.identity_with(&machine, bundle.identity.peer.clone(), serial);
         bundle.warrant =
             Some(self.authority.warrant(&machine, &bundle.identity).expect("the authority signs"));
         self.nodes.insert(site, Node::new(bundle, false));
@@ -323,6 +354,7 @@ impl Fleet {
     /// Moves the world on by a millisecond. A process that has exited or whose disk has stopped is killed.
     pub fn tick(&mut self) {
         self.world.tick();
+        (0..self.hosts.len()).for_each(|host| self.supervise_reload(self.hosts[host]));
         for (&site, node) in &mut self.nodes {
             if node.main.take_if(|main| main.has_ended() || self.world.disk(site).has_stopped()).is_some() {
                 self.world.kill(site);

@@ -56,7 +56,8 @@ impl Customers {
         // Unlike the certificate for stock clients, a node's has signatures of one length, so a seed replays.
         let peer = Peer::new(Role::Enclave, "any");
         let identity = fleet.authority.identity(&machine, peer.clone());
-        let certificate = ServerCertificate { certificate: identity.certificate, key: identity.key };
+        let certificate =
+            ServerCertificate { certificate: identity.certificate.clone(), key: identity.key.clone() };
         let tls = certificate.tls_config().expect("the identity is whole");
         let (ports, secrets, record) = Default::default();
         let (is_stormy, log) = (Mutex::new(true), fleet.log.clone());
@@ -175,7 +176,7 @@ impl Programs {
             for name in names {
                 tokio::spawn(self.clone().learn_secrets(enclave.clone(), name));
             }
-            keelbox_resp::serve(enclave, listener, self.tls.clone()).await;
+            keelbox_resp::serve(enclave, listener, self.tls.clone(), None).await;
         });
     }
 

@@ -31,7 +31,7 @@ pub type Millis = u64;
 /// The true wall time at which every world begins.
 pub const EPOCH: Duration = Duration::from_secs(1_800_000_000);
 
-/// A place on the network, where at most one process runs.
+/// A place on the network, where one process runs, or two during a reload.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Site(usize);
 
@@ -63,6 +63,14 @@ struct Place {
     machine: Site,
     disk: MemoryDisk,
     process: Option<Process>,
+    /// An earlier process that still runs there, and shares that one's ports.
+    elder: Option<Process>,
+}
+
+impl Place {
+    fn processes(&mut self) -> impl Iterator<Item = &mut Process> {
+        self.process.iter_mut().chain(&mut self.elder)
+    }
 }
 
 pub struct World {
@@ -70,12 +78,19 @@ pub struct World {
     pub clock: Clock,
     pub net: Network,
     places: Vec<Place>,
+    keeps_time: bool,
 }
 
 impl World {
     pub fn new(seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
-        Self { net: Network::new(rng.random()), rng, clock: Clock::default(), places: Vec::new() }
+        Self {
+            net: Network::new(rng.random()),
+            rng,
+            clock: Clock::default(),
+            places: Vec::new(),
+            keeps_time: false,
+        }
     }
 
     pub fn now(&self) -> Millis {
@@ -87,7 +102,7 @@ impl World {
         let site = self.net.add_site(name);
         let disk = disk.unwrap_or_else(|| MemoryDisk::new(self.rng.random()));
         disk.lose_unsynced_on_close();
-        self.places.push(Place { name: name.to_owned(), machine: site, disk, process: None });
+        self.places.push(Place { name: name.to_owned(), machine: site, disk, process: None, elder: None });
         site
     }
 
@@ -118,11 +133,16 @@ impl World {
     pub fn boot(&mut self, site: Site) -> Machine {
         self.kill(site);
         self.net.set_dark(site, false);
+        self.boot_successor(site)
+    }
+
+    /// The same, but a process that runs there goes on as its elder.
+    pub fn boot_successor(&mut self, site: Site) -> Machine {
         let now = self.now();
         let process = Process::new(self.rng.random(), now, EPOCH + Duration::from_millis(now));
         let place = &mut self.places[site.0];
         let (disk, system) = (Arc::new(place.disk.clone()), process.kernel.clone());
-        place.process = Some(process);
+        place.elder = place.process.replace(process);
         Machine { disk, net: self.net.socket(site), system, levels: Default::default() }
     }
 
@@ -143,10 +163,28 @@ impl World {
         Some(look())
     }
 
-    /// Ends a process between two of its steps. What it wrote stays in the page cache.
+    /// Ends a site's processes between two of their steps. What they wrote stays in the page cache.
     pub fn kill(&mut self, site: Site) {
+        self.kill_elder(site);
+        self.kill_successor(site);
+    }
+
+    pub fn has_elder(&self, site: Site) -> bool {
+        self.places[site.0].elder.is_some()
+    }
+
+    pub fn kill_elder(&mut self, site: Site) {
+        self.end(site, |place| place.elder.take());
+    }
+
+    /// Any elder is then the site's only process.
+    pub fn kill_successor(&mut self, site: Site) {
+        self.end(site, |place| std::mem::replace(&mut place.process, place.elder.take()));
+    }
+
+    fn end(&mut self, site: Site, take: impl FnOnce(&mut Place) -> Option<Process>) {
         let place = &mut self.places[site.0];
-        if let Some(process) = place.process.take() {
+        if let Some(process) = take(place) {
             // A killed process runs no destructors, so those of its tasks must not reach the disk.
             place.disk.stop_after(0);
             drop(process);
@@ -178,11 +216,12 @@ impl World {
 
     /// Ends a pause. A stopped process then sees the time that has passed, and a frozen machine does not.
     pub fn resume(&mut self, site: Site, notices: bool) {
-        self.with_process(site, |process, now| {
+        let now = self.now();
+        for process in self.places[site.0].processes() {
             if std::mem::take(&mut process.is_paused) {
                 process.leap(now, if notices { process.idle_for(now) } else { 0 });
             }
-        });
+        }
     }
 
     /// Moves a process's monotonic clock forward, so that its time-outs fire early.
@@ -232,16 +271,25 @@ impl World {
         self.with_process(site, |process, _| process.hang_disk(lasts));
     }
 
+    /// From now on idle processes run at every tick too, which is slower. Otherwise one's clock is behind when a packet wakes
+    /// it, so it times a path as shorter than it is, and then takes the true time for a queue.
+    pub fn keep_time(&mut self) {
+        self.keeps_time = true;
+    }
+
     pub fn tick(&mut self) {
         let now = self.clock.0.fetch_add(1, Relaxed) + 1;
         let places = &mut self.places;
-        self.net.deliver(now, |site| {
-            places[site.0].process.iter_mut().for_each(|process| process.has_work = true)
-        });
-        for Place { name, process, .. } in places {
-            if let Some(process) = process.as_mut().filter(|process| process.is_due(now)) {
-                let _span = tracing::error_span!("at", ms = now, site = %name).entered();
-                process.run(now);
+        self.net.deliver(now, |site| places[site.0].processes().for_each(|process| process.has_work = true));
+        let keeps_time = self.keeps_time || self.net.has_paths();
+        for Place { name, process, elder, .. } in places {
+            for (process, mark) in [(process, ""), (elder, " (elder)")] {
+                process.iter_mut().for_each(|process| process.has_work |= keeps_time);
+                if let Some(process) = process.as_mut().filter(|process| process.is_due(now)) {
+                    let _span =
+                        tracing::error_span!("at", ms = now, site = %format_args!("{name}{mark}")).entered();
+                    process.run(now);
+                }
             }
         }
     }

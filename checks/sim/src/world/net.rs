@@ -8,7 +8,7 @@ use std::{
     hash::{DefaultHasher, Hash, Hasher},
     io::{self, ErrorKind},
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, Weak},
     task::{Context, Poll, Waker},
 };
 
@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
+    runtime::Handle,
     sync::mpsc,
 };
 
@@ -56,8 +57,8 @@ struct Pipe {
     closed: bool,
     reset: bool,
     reader_is_gone: bool,
-    reader: Option<Waker>,
-    writer: Option<Waker>,
+    reader: Option<Sleeper>,
+    writer: Option<Sleeper>,
 }
 
 impl Pipe {
@@ -79,11 +80,12 @@ struct Wires {
     has_stragglers: bool,
     bytes_per_second: Option<u64>,
     bytes_sent_to: BTreeMap<Site, u64>,
+    messages: BTreeMap<(Site, Site), u64>,
     paths: BTreeMap<(Site, Site), Path>,
     pipes: Vec<Pipe>,
     busy: BTreeSet<usize>,
     sites: BTreeMap<String, Site>,
-    listeners: BTreeMap<String, mpsc::UnboundedSender<usize>>,
+    listeners: BTreeMap<String, (mpsc::UnboundedSender<usize>, Weak<Port>)>,
     cut: BTreeSet<(Site, Site)>,
     dark: BTreeSet<Site>,
     /// Last packets, by pipe. They wait for the next tick, as a dying runtime drops its tasks in no fixed order.
@@ -91,11 +93,26 @@ struct Wires {
     trace: DefaultHasher,
 }
 
+/// A task that waits for a pipe. It is woken within its own runtime, since a waker may read the clock.
+struct Sleeper(Waker, Option<Handle>);
+
+impl Sleeper {
+    fn new(context: &Context) -> Self {
+        Self(context.waker().clone(), Handle::try_current().ok())
+    }
+
+    fn wake(self) {
+        let _runtime = self.1.as_ref().map(Handle::enter);
+        self.0.wake();
+    }
+}
+
 impl Wires {
     fn send(&mut self, id: usize, packet: Packet) {
         let Pipe { from, to, .. } = self.pipes[id];
         let bytes = if let Packet::Data(bytes) = &packet { bytes.len() } else { 0 };
         *self.bytes_sent_to.entry(to).or_default() += bytes as u64;
+        *self.messages.entry((from, to)).or_default() += 1;
         (self.now, id, bytes).hash(&mut self.trace);
         self.busy.insert(id);
         if self.paths.contains_key(&(from, to)) {
@@ -141,7 +158,7 @@ impl Wires {
         let pipe = &mut self.pipes[id];
         match packet {
             Packet::Open(address) => {
-                if self.listeners.get(&address).is_none_or(|listener| listener.send(id).is_err()) {
+                if self.listeners.get(&address).is_none_or(|(listener, _)| listener.send(id).is_err()) {
                     pipe.reader_is_gone = true;
                     self.send(id ^ 1, Packet::Reset);
                 }
@@ -151,10 +168,10 @@ impl Wires {
             Packet::Close => pipe.closed = true,
             Packet::Reset => {
                 pipe.reset = true;
-                self.pipes[id ^ 1].writer.take().into_iter().for_each(Waker::wake);
+                self.pipes[id ^ 1].writer.take().into_iter().for_each(Sleeper::wake);
             }
         }
-        self.pipes[id].reader.take().into_iter().for_each(Waker::wake);
+        self.pipes[id].reader.take().into_iter().for_each(Sleeper::wake);
     }
 
     /// The end that reads pipe `id` has gone.
@@ -184,6 +201,7 @@ impl Network {
             has_stragglers: true,
             bytes_per_second: None,
             bytes_sent_to: BTreeMap::new(),
+            messages: BTreeMap::new(),
             paths: BTreeMap::new(),
             pipes,
             busy,
@@ -270,6 +288,11 @@ impl Network {
         }
     }
 
+    /// Whether any [path](Self::set_path) has been set.
+    pub(super) fn has_paths(&self) -> bool {
+        !self.0.lock().paths.is_empty()
+    }
+
     /// What `from` has written and `to` has yet to read, on all their connections.
     pub fn backlog(&self, from: Site, to: Site) -> usize {
         let wires = self.0.lock();
@@ -279,6 +302,11 @@ impl Network {
 
     pub fn bytes_sent_to(&self, site: Site) -> u64 {
         self.0.lock().bytes_sent_to.get(&site).copied().unwrap_or(0)
+    }
+
+    /// How many packets `from` has sent `to`. Off a modelled path, each write to a socket is one.
+    pub fn messages(&self, from: Site, to: Site) -> u64 {
+        self.0.lock().messages.get(&(from, to)).copied().unwrap_or(0)
     }
 
     pub fn mend_all(&self) {
@@ -315,11 +343,18 @@ struct Socket {
 
 impl Net for Socket {
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
-        let (arrive, backlog) = mpsc::unbounded_channel();
-        self.network.0.lock().listeners.insert(address.to_owned(), arrive);
-        let port =
-            Port { network: self.network.clone(), address: address.to_owned(), backlog: backlog.into() };
-        async move { Ok(Box::new(port) as Box<dyn Listener>) }.boxed()
+        let open = self.network.0.lock().listeners.get(address).and_then(|(_, port)| port.upgrade());
+        let port = open.unwrap_or_else(|| {
+            let (arrive, backlog) = mpsc::unbounded_channel();
+            let port = Arc::new(Port {
+                network: self.network.clone(),
+                address: address.to_owned(),
+                backlog: backlog.into(),
+            });
+            self.network.0.lock().listeners.insert(address.to_owned(), (arrive, Arc::downgrade(&port)));
+            port
+        });
+        async move { Ok(Box::new(SharedPort(port)) as Box<dyn Listener>) }.boxed()
     }
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
@@ -346,17 +381,20 @@ struct Port {
     backlog: tokio::sync::Mutex<mpsc::UnboundedReceiver<usize>>,
 }
 
-impl Listener for Port {
+/// A successor listens on its predecessor's.
+struct SharedPort(Arc<Port>);
+
+impl Listener for SharedPort {
     fn accept(&self) -> BoxFuture<'_, io::Result<Stream>> {
         async move {
-            let reads = self.backlog.lock().await.recv().await.ok_or(ErrorKind::AddrInUse)?;
-            Ok(Box::new(End { network: self.network.clone(), reads }) as Stream)
+            let reads = self.0.backlog.lock().await.recv().await.ok_or(ErrorKind::AddrInUse)?;
+            Ok(Box::new(End { network: self.0.network.clone(), reads }) as Stream)
         }
         .boxed()
     }
 
     fn address(&self) -> String {
-        self.address.clone()
+        self.0.address.clone()
     }
 }
 
@@ -387,14 +425,14 @@ impl AsyncRead for End {
             return Poll::Ready(Err(ErrorKind::ConnectionReset.into()));
         }
         if pipe.arrived.is_empty() && !pipe.closed {
-            pipe.reader = Some(context.waker().clone());
+            pipe.reader = Some(Sleeper::new(context));
             return Poll::Pending;
         }
         let len = pipe.arrived.len().min(buffer.remaining());
         buffer.put_slice(&pipe.arrived[..len]);
         pipe.arrived.advance(len);
         pipe.unread_bytes -= len;
-        pipe.writer.take().into_iter().for_each(Waker::wake);
+        pipe.writer.take().into_iter().for_each(Sleeper::wake);
         Poll::Ready(Ok(()))
     }
 }
@@ -409,7 +447,7 @@ impl AsyncWrite for End {
         let most = if wires.paths.contains_key(&(pipe.from, pipe.to)) { SOCKET_BYTES } else { WINDOW_BYTES };
         let len = bytes.len().min(most - pipe.unread_bytes);
         if len == 0 && !bytes.is_empty() {
-            pipe.writer = Some(context.waker().clone());
+            pipe.writer = Some(Sleeper::new(context));
             return Poll::Pending;
         }
         pipe.unread_bytes += len;

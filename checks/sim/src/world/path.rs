@@ -90,7 +90,7 @@ impl Reno {
             self.hear(news, due);
         }
         let is_slow_start = self.window < self.threshold;
-        if (self.under_way + 1) as f64 * if is_slow_start { 2.0 } else { 1.0 } > self.window {
+        if (self.under_way + 1) as f64 * if is_slow_start { 2.0 } else { 1.0 } >= self.window {
             self.filled = now;
         }
         self.under_way < self.window as usize
@@ -99,14 +99,14 @@ impl Reno {
     fn hear(&mut self, news: News, now: Millis) {
         match news {
             News::Lost { sent } if sent >= self.halved => {
-                self.window = (self.window / 2.0).max(LEAST_WINDOW);
+                self.window = (self.window / 2.0).floor().max(LEAST_WINDOW);
                 (self.threshold, self.halved) = (self.window, now);
             }
             News::Lost { .. } => {}
             News::Acknowledged { sent } => {
                 self.under_way -= 1;
                 if (self.halved..=self.filled).contains(&sent) {
-                    self.window += if self.window < self.threshold { 1.0 } else { 1.0 / self.window };
+                    self.window += if self.window < self.threshold { 1.0 } else { 1.0 / self.window.floor() };
                 }
             }
         }

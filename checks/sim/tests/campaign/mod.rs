@@ -15,3 +15,15 @@ pub fn assert_replay_exactly(seeds: impl Iterator<Item = u64>) {
         assert_eq!(first, again, "seed {seed}");
     }
 }
+
+/// Each of the things that are `wanted` is counted in some seed.
+#[allow(dead_code, reason = "not every campaign asks it")]
+pub fn assert_all_happen(seeds: Range<u64>, wanted: &[&str]) {
+    let mut wanted = wanted.to_vec();
+    let is_last = |seed| {
+        let counts = run(seed).unwrap().counts;
+        wanted.retain(|what| counts.get(*what).is_none_or(|&times| times == 0));
+        wanted.is_empty()
+    };
+    assert!(seeds.into_iter().any(is_last), "{wanted:?} never happened");
+}

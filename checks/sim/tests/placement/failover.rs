@@ -44,8 +44,12 @@ fn nothing_moves(fleet: &mut Fleet, hosts: &[Site], seconds: u32) {
 #[test]
 fn a_killed_host_is_replaced_without_waiting_for_a_timeout() {
     play(3, |fleet, hosts| {
+        // One straggling packet or slow job takes as long as the whole failover.
+        fleet.world.net.steady();
+        fleet.sites().into_iter().for_each(|site| fleet.world.steady_disk(site));
+        fleet.run_for(200);
         fleet.world.kill(hosts[0]);
-        within(400, loses_its_tenants(fleet, hosts[0]));
+        within(200, loses_its_tenants(fleet, hosts[0]));
         fleet.run_for(SECOND);
         assert_eq!(conditions(fleet, hosts[1]), [Condition::Misses { host: fleet.host_name(hosts[0]) }]);
     });

@@ -10,6 +10,7 @@ mod disks;
 mod failover;
 mod ledger;
 mod returns;
+mod sickness;
 mod sign_ups;
 mod sizes;
 mod starts;

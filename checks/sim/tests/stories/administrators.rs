@@ -15,7 +15,7 @@ use keelbox_machine::{
     level::Level,
     memory::{Loss, Snapshot},
 };
-use keelbox_seal::{Act, Decree, Identity, Peer, Revocation, Role};
+use keelbox_seal::{Act, Decree, Identity, MoveOrder, Peer, Revocation, Role};
 use keelbox_sim::{Fleet, Shape, world::Site};
 use keelbox_wire::rpc;
 
@@ -77,6 +77,40 @@ fn hand_over(fleet: &mut Fleet) -> Identity {
     let (first, second) = (fleet.credential(), fleet.issue("ops", Role::Administrator));
     fleet.administer_as(&second);
     first
+}
+
+#[test]
+fn an_owner_hands_a_tenant_over_only_on_an_operators_current_order() {
+    play(Shape { hosts: 4, ..mirrored() }, |fleet, _| {
+        let (operator, head) = (fleet.credential(), fleet.head(0).unwrap());
+        let is_stranger = |site: &Site| head.descriptor().holders().all(|it| *it != fleet.host_name(*site));
+        let stranger = fleet.hosts.iter().copied().find(is_stranger).unwrap();
+        let (name, to, home) =
+            (fleet.names[0].clone(), fleet.host_name(stranger), &head.descriptor().owner.host);
+        let signed = |signer: &Identity, to| MoveOrder::sign(signer, &head, to).unwrap();
+        let (viewer, gone) = (fleet.issue("viewer", Role::Viewer), fleet.issue("gone", Role::Administrator));
+        revoke(fleet, "gone").unwrap();
+        let by = |fleet: &mut Fleet, order| {
+            Order::MoveHereBy(name.clone(), fleet.head(0).unwrap().generation(), order)
+        };
+        // Each stands for a host that asks on its own account.
+        for order in [
+            Order::MoveHere(name.clone(), head.generation()),
+            by(fleet, signed(&viewer, &to)),
+            by(fleet, signed(&gone, &to)),
+            by(fleet, signed(&operator, home)),
+        ] {
+            assert!(!obeys(fleet, &operator, stranger, order));
+            assert_eq!(fleet.head(0).unwrap().fence, head.fence);
+        }
+        let order = by(fleet, signed(&operator, &to));
+        assert!(obeys(fleet, &operator, stranger, order));
+        let (moved, home) = (name.clone(), home.clone());
+        let back = fleet.administer(async move |admin| admin.move_tenant(&moved, &home).await);
+        fleet.wait(back).unwrap().unwrap();
+        let replayed = by(fleet, signed(&operator, &to));
+        assert!(!obeys(fleet, &operator, stranger, replayed));
+    });
 }
 
 #[test]

@@ -137,7 +137,8 @@ fn a_clean_stop_leaves_everything_in_the_folders() {
 #[test]
 fn a_damaged_key_in_the_log_does_not_make_a_disk_another_fleets() {
     play(Shape { hosts: 2, copies: 2, tenants: 1, ..Shape::default() }, |fleet, host| {
-        let key = fleet.head(0).unwrap().descriptor().sealed_key.clone();
+        // A key follows its tenant's name, and its own length and format.
+        let before_key = [fleet.names[0].as_str().as_bytes(), &[90, 3]].concat();
         let mirror = fleet.hosts[1];
         fleet.run_for(2000);
         insist(fleet, host, Request::Put(1));
@@ -148,8 +149,9 @@ fn a_damaged_key_in_the_log_does_not_make_a_disk_another_fleets() {
         }
         for file in disk.files(LOG.as_ref()) {
             let flip = |bytes: &mut Vec<u8>| {
-                while let Some(at) = bytes.windows(key.len()).position(|it| it == &key[..]) {
-                    bytes[at + key.len() / 2..][..2].iter_mut().for_each(|byte| *byte ^= 0x11);
+                let places = bytes.windows(before_key.len()).enumerate().filter(|(_, it)| *it == before_key);
+                for at in Vec::from_iter(places.map(|(at, _)| at)) {
+                    bytes[at + before_key.len() + 44..][..2].iter_mut().for_each(|byte| *byte ^= 0x11);
                     damaged += 1;
                 }
             };

@@ -1,5 +1,6 @@
 //! Logins that ask the ledger nothing themselves, at an owner that does not know that it has been replaced.
 
+use keelbox_chain::FenceKind;
 use keelbox_enclave::{Error, Session};
 
 use crate::{one_host, play, take_over};
@@ -45,4 +46,19 @@ fn a_login_that_is_handed_on_to_a_replaced_owner_gets_no_answer_from_it() {
             assert!(matches!(answer, Err(Error::Fenced(_))), "{answer:?}");
         });
     }
+}
+
+#[test]
+fn a_fence_confirms_only_the_logins_that_came_before_it() {
+    play(one_host(), |fleet, host| {
+        let name = fleet.names[0].clone();
+        let found = fleet.in_enclave(host, async move |enclave| {
+            let (tenant, before) = (enclave.tenant(&name).await.unwrap(), enclave.env().fence_count());
+            assert_eq!(tenant.fenced_since(before), None);
+            let head = enclave.amend_for(None, &name, FenceKind::Boot, |_, _| Ok(())).await.unwrap();
+            (tenant.fenced_since(before), tenant.fenced_since(enclave.env().fence_count()), head.generation())
+        });
+        let (before, after, generation) = fleet.wait(found).flatten().unwrap();
+        assert_eq!((before, after), (Some(generation), None));
+    });
 }

@@ -96,7 +96,8 @@ fn heal_and_put_an_old_note_back(fails_syncs: bool) {
         if fails_syncs {
             fleet.world.cut_power(host, Loss::All);
             fleet.restart(host);
-            fleet.run_for(10_000);
+            // The failing disk has made it a mirror, whose scrub begins after 10 to 30 s.
+            fleet.run_for(32_000);
         }
         let head = fleet.head(0).unwrap();
         assert_eq!(fleet.check_copy(host, &head), Ok(()), "after {healed} segments");

@@ -13,7 +13,11 @@ use keelbox_sim::{
 };
 use tokio::{io::AsyncReadExt, time::sleep};
 
-use crate::{SCHEDULES, deafen, gag, insist, one_host};
+use crate::{
+    SCHEDULES, deafen, gag, insist, one_host,
+    rekeys::{keep_the_ledgers_head, rekey},
+    rewound_ledger::{SAVED, TIDIED, copy_ledger, put_back},
+};
 
 /// A backup that has record 0 and lacks record 1, and the tenant's consent to go back to it.
 struct Consent {
@@ -259,4 +263,32 @@ fn a_restore_that_a_mirror_fails_leaves_no_file_there_though_other_pieces_are_st
         fleet.run_for(2000);
         assert_eq!(added(), 0, "seed {seed}");
     }
+}
+
+#[test]
+fn a_backup_restores_though_a_reinstatement_has_given_its_key_up() {
+    let mut fleet = Fleet::start(0, mirrored(3));
+    fleet.run_for(SAVED);
+    let old = copy_ledger(&fleet);
+    rekey(&mut fleet);
+    let backup = back_up(&mut fleet).backup;
+    put_back(&mut fleet, &old);
+    fleet.run_for(SAVED);
+    keep_the_ledgers_head(&mut fleet);
+    assert_eq!(keys(&mut fleet).len(), 1);
+    fleet.run_for(TIDIED);
+    fleet.hosts.clone().into_iter().for_each(|host| fleet.restart(host));
+    fleet.run_for(TIDIED);
+    let file = Box::new(Cursor::new(backup.clone()));
+    let consent = fleet.administer(async move |admin| {
+        let saved = Backup::open(file).await.unwrap().head().clone();
+        let head = admin.head(&saved.descriptor().name).await.unwrap();
+        let secret = admin.credentials(&[head]).await.unwrap().remove(0).secret;
+        admin.restore_request(&saved).await.unwrap().0.token(&secret)
+    });
+    let consent = Consent { backup, authorisation: fleet.wait(consent).unwrap() };
+    let restoring = restore(&mut fleet, &consent, None);
+    assert_eq!(fleet.wait(restoring), Some(Ok(false)));
+    fleet.hosts.clone().into_iter().for_each(|host| fleet.restart(host));
+    assert_eq!(keys(&mut fleet).len(), 2);
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use futures::future::join_all;
-use keelbox_chain::{Head, HostName, TenantId, TenantName};
+use keelbox_chain::{Head, TenantId, TenantName};
 use keelbox_enclave::{
     Error,
     admin::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest},
@@ -56,8 +56,8 @@ impl Admin {
     }
 
     /// Those that the credential's file names, and that are not revoked.
-    pub fn hosts_on_file(&self) -> impl Iterator<Item = &HostName> {
-        self.known.iter().map(|place| &place.host).filter(|host| !self.is_revoked(host))
+    pub fn hosts_on_file(&self) -> impl Iterator<Item = &Place> {
+        self.known.iter().filter(|place| !self.is_revoked(&place.host))
     }
 
     pub fn archive_link(&self, place: &Place) -> ArchiveLink {

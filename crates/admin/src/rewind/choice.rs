@@ -45,6 +45,8 @@ pub struct Dispute {
     pub(super) silent: BTreeSet<HostName>,
     /// The holders that cannot read all that they may have.
     pub(super) unread: BTreeSet<HostName>,
+    /// The hosts that matter as the silent ones do, and that have answered with only some of the heads that they have seen.
+    pub(super) forgetful: BTreeSet<HostName>,
     /// The hosts that have seen the tenant.
     pub(super) places: BTreeSet<Place>,
     /// An era and a generation above all that were reported.
@@ -116,6 +118,8 @@ pub enum Obstacle {
     Silent(Vec<HostName>),
     /// These holders have blocks that cannot be read, where later commits may be.
     Unread(Vec<HostName>),
+    /// These hosts cannot read all the heads that they have seen.
+    Forgetful(Vec<HostName>),
     /// No head is proved to have all the others' writes, and their secret, grants and quota.
     Forked,
     /// The holders have commits beyond the heads, which are not one unbroken line of the newest proved generation.
@@ -189,6 +193,7 @@ impl Dispute {
             unexplained: Vec::new(),
             silent,
             unread: BTreeSet::new(),
+            forgetful: BTreeSet::new(),
             places,
             next_rank,
         })
@@ -233,9 +238,14 @@ impl Dispute {
         self.tails.extend(tails);
     }
 
+    /// The hosts that may have more than they have told.
+    pub(super) fn unheard(&self) -> BTreeSet<HostName> {
+        self.silent.iter().chain(&self.unread).chain(&self.forgetful).cloned().collect()
+    }
+
     /// Whether the ledger's own head cannot be booted, though no later one may be known.
     fn fails_its_check(&self) -> bool {
-        self.force.is_some() && (self.is_ahead || !self.silent.is_empty())
+        self.force.is_some() && (self.is_ahead || !self.silent.is_empty() || !self.forgetful.is_empty())
     }
 
     pub(super) fn stands(&self) -> bool {
@@ -255,8 +265,7 @@ impl Dispute {
         };
         let is_left_out = |tail: &Tail| tail.kind != TailKind::Unbroken || Some(tail) != kept.tail;
         !self.unexplained.is_empty()
-            || !self.silent.is_empty()
-            || !self.unread.is_empty()
+            || !self.unheard().is_empty()
             || self.heads().any(has_more)
             || self.tails.iter().any(is_left_out)
     }
@@ -316,13 +325,16 @@ impl Dispute {
         }
         let default = self.default_among(rivals);
         let loss = if default.is_ok() { Loss::OneLine } else { Loss::Forked };
-        let evidence = Evidence { loss, unheard: Vec::from_iter(&self.silent | &self.unread) };
+        let evidence = Evidence { loss, unheard: Vec::from_iter(self.unheard()) };
         match evidence.judge(Asker::Operator { without: gone }) {
             Ruling::Wait(hosts) => {
-                match hosts.into_iter().partition::<Vec<_>, _>(|it| self.silent.contains(it)) {
-                    (silent, unread) if silent.is_empty() => Err(Obstacle::Unread(unread)),
-                    (silent, _) => Err(Obstacle::Silent(silent)),
-                }
+                let among =
+                    |set: &BTreeSet<_>| Vec::from_iter(hosts.iter().filter(|it| set.contains(*it)).cloned());
+                Err(match (among(&self.silent), among(&self.unread)) {
+                    (silent, _) if !silent.is_empty() => Obstacle::Silent(silent),
+                    (_, unread) if !unread.is_empty() => Obstacle::Unread(unread),
+                    _ => Obstacle::Forgetful(hosts),
+                })
             }
             Ruling::Serve | Ruling::Choose | Ruling::Refuse => default,
         }

@@ -64,7 +64,7 @@ impl Admin {
         let mut places = self.places([head].into_iter(), &[]);
         places.retain(|place| unheard.contains(&place.host));
         let answers = self.lost(&places, Some(std::slice::from_ref(&descriptor.name)), QUESTION).await;
-        unheard.retain(|host| answers.iter().all(|(place, _)| place.host != *host));
+        unheard.retain(|host| answers.iter().all(|it| !it.is_whole || it.place.host != *host));
         let are_enough = unheard.len() >= (1 + descriptor.mirrors.len()).min(KEEPERS);
         Ok(if are_enough { unheard } else { Vec::new() })
     }

@@ -17,9 +17,9 @@ use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use keelbox_chain::{FenceKind, Head, HostName, Lineage, Record, TenantId, TenantName};
 use keelbox_enclave::admin::{Lost, Order, Outcome, Reinstatement, Sighting};
-pub use keelbox_enclave::{AWAITS_HOLDERS, LEDGER_WENT_BACK};
+pub use keelbox_enclave::{AWAITS_HOLDERS, LEDGER_WENT_BACK, cannot_recall};
 use keelbox_ledger_client::{ForceId, HistoryError, HostInfo};
-use keelbox_seal::Power;
+use keelbox_seal::{Boxes, Power};
 use keelbox_wire::rpc;
 
 pub use self::{
@@ -44,6 +44,8 @@ pub struct Rewind {
     pub names: Vec<Disputed>,
     /// These may have seen more.
     pub silent_hosts: BTreeSet<HostName>,
+    /// So may these, which have told what they can read.
+    pub forgetful_hosts: BTreeSet<HostName>,
     /// The tenants that have had no fence since the ledger was forced.
     pub unchecked: BTreeSet<TenantName>,
 }
@@ -54,6 +56,15 @@ struct Evidence {
     places: BTreeMap<HostName, Place>,
     unchecked: BTreeMap<TenantId, (Head, ForceId)>,
     silent: BTreeSet<HostName>,
+    forgetful: BTreeSet<HostName>,
+}
+
+/// What one host finds lost.
+struct Losses<'a> {
+    place: &'a Place,
+    lost: Vec<Lost>,
+    /// False if it may have seen more.
+    is_whole: bool,
 }
 
 impl Admin {
@@ -67,9 +78,11 @@ impl Admin {
         let places = self.with_hosts_known_to(self.places(std::iter::empty(), &heard)).await;
         let lost = self.lost(&places, names, ORDER).await;
         let mut silent_hosts: BTreeSet<_> = places.iter().map(|place| place.host.clone()).collect();
-        silent_hosts.retain(|host| lost.iter().all(|(place, _)| place.host != *host));
+        silent_hosts.retain(|host| lost.iter().all(|it| it.place.host != *host));
+        let forgetful_hosts =
+            BTreeSet::from_iter(lost.iter().filter(|it| !it.is_whole).map(|it| it.place.host.clone()));
 
-        let lost = || lost.iter().flat_map(|(_, lost)| lost).map(|lost| &lost.head);
+        let lost = || lost.iter().flat_map(|it| &it.lost).map(|lost| &lost.head);
         let tenants: BTreeSet<_> =
             lost().map(|head| (head.descriptor().name.clone(), head.tenant())).collect();
         let unchecked_names: BTreeSet<_> =
@@ -96,11 +109,16 @@ impl Admin {
             seen.entry(head.descriptor().name.clone()).or_default().entry(head.tenant()).or_default();
         }
         let unchecked = unchecked.iter().map(|it| (it.0.tenant(), it.clone())).collect();
-        let evidence = Evidence { places: answered, unchecked, silent: silent_hosts.clone() };
+        let evidence = Evidence {
+            places: answered,
+            unchecked,
+            silent: silent_hosts.clone(),
+            forgetful: forgetful_hosts.clone(),
+        };
         let weigh = |(head, name)| self.weigh(seen.remove(&name).unwrap_or_default(), name, head, &evidence);
         let mut names: Vec<_> = stream::iter(heads).map(weigh).buffered(NAMES_AT_ONCE).try_collect().await?;
         names.retain(|disputed| !disputed.tenants.is_empty());
-        Ok(Rewind { names, silent_hosts, unchecked: unchecked_names })
+        Ok(Rewind { names, silent_hosts, forgetful_hosts, unchecked: unchecked_names })
     }
 
     /// Adds the hosts that those at `places` have heard of. The ledger and this administrator's file may both lack one that is down.
@@ -123,7 +141,7 @@ impl Admin {
         seen: BTreeMap<TenantId, Vec<(Place, Lineage)>>,
         name: TenantName,
         head: Option<Head>,
-        Evidence { places, unchecked, silent }: &Evidence,
+        Evidence { places, unchecked, silent, forgetful }: &Evidence,
     ) -> Result<Disputed> {
         let mut tenants = Vec::new();
         for (tenant, seen) in seen {
@@ -144,7 +162,9 @@ impl Admin {
                 continue;
             };
             // A lost fence may have made any host a holder.
-            dispute.silent.extend(silent.iter().filter(|_| force.is_some() || end.is_none()).cloned());
+            let (is_open, holders) = (force.is_some() || end.is_none(), dispute.holders());
+            dispute.silent.extend(silent.iter().filter(|_| is_open).cloned());
+            dispute.forgetful.extend(forgetful.iter().filter(|it| is_open || holders.contains(*it)).cloned());
             let secrets =
                 BTreeSet::from_iter(dispute.heads().map(|it| &it.head().descriptor().sealed_secret));
             if let Some(end) = end.as_ref().filter(|_| secrets.len() > 1) {
@@ -152,6 +172,10 @@ impl Admin {
             }
             for head in dispute.open_ends() {
                 let holders = Vec::from_iter(dispute.holders().iter().filter_map(|host| places.get(host)));
+                // A holder of another branch may have lost the only fence with its box.
+                let strangers =
+                    holders.iter().filter(|it| head.descriptor().holders().all(|own| *own != it.host));
+                join_all(Vec::from_iter(strangers.map(|place| self.see_to_key(place, &head)))).await;
                 let answers = self.ask_all(holders, Order::Beyond(head.clone()), ORDER).await;
                 let beyond = |(place, outcome): (&Place, _)| match outcome {
                     Outcome::Beyond(beyond) => Some((place.host.clone(), beyond)),
@@ -198,12 +222,18 @@ impl Admin {
             rank: dispute.next_rank,
             gives_up_writes: dispute.may_give_up_writes(kept),
         };
+        // A branch that has gone on to another key may have done so because the kept head's has leaked.
+        let lacks_key = |other: &Lineage| {
+            !Boxes::has_key(kept.head().descriptor(), other.head().descriptor().later_key())
+        };
+        let rekeys = !kept.head().is_deleted() && dispute.heads().any(lacks_key);
         let order = |choice: &Reinstatement| match dispute.withdrawals(&kept) {
+            withdrawals if rekeys => Order::ReinstateRekeyed(Box::new(choice.clone()), withdrawals),
             none if none == Default::default() => Order::Reinstate(Box::new(choice.clone())),
             withdrawals => Order::ReinstateWithout(Box::new(choice.clone()), withdrawals),
         };
         let end = loop {
-            let outcome = self.order_any(order(&choice)).await;
+            let outcome = self.order_with_key(kept.head(), order(&choice)).await;
             match self.end_of_chain(name, dispute.tenant, self.any_head(name).await?).await? {
                 end if end == choice.expected => {
                     let setback =
@@ -247,6 +277,7 @@ impl Admin {
         let offers = |it: &Dispute| BTreeSet::from_iter(it.options().map(|kept| kept.hash()));
         let is_same = |it: &&Dispute| {
             it.silent.is_subset(&dispute.silent)
+                && it.forgetful.is_subset(&dispute.forgetful)
                 && it.unread.is_subset(&dispute.unread)
                 && offers(it) == offers(dispute)
         };
@@ -346,9 +377,9 @@ impl Admin {
         let (own, others): (BTreeSet<_>, _) =
             self.running_places().await?.into_iter().partition(|it| it.host == *host);
         let answers = self.lost(&own, None, ORDER).await;
-        let lost = answers.iter().flat_map(|(_, lost)| lost).find(|lost| lost.refuses);
+        let lost = answers.iter().flat_map(|it| &it.lost).find(|lost| lost.refuses);
         let mut name = lost.map(|lost| lost.head.descriptor().name.clone());
-        if answers.is_empty() {
+        if name.is_none() && !answers.iter().any(|it| it.is_whole) {
             name = self.lost_tenant_on(host).await?;
             for (_, outcome) in self.ask_all(&others, Order::ReportedBy(host.clone()), QUESTION).await {
                 let Outcome::Sightings(sightings) = outcome else { continue };
@@ -372,7 +403,7 @@ impl Admin {
     /// Whether a running host has seen more of `head`'s tenant than the ledger has, and so refuses it.
     pub(crate) async fn is_disputed(&self, head: &Head) -> Result<bool> {
         let (places, name) = (self.running_places().await?, std::slice::from_ref(&head.descriptor().name));
-        let mut lost = self.lost(&places, Some(name), QUESTION).await.into_iter().flat_map(|(_, lost)| lost);
+        let mut lost = self.lost(&places, Some(name), QUESTION).await.into_iter().flat_map(|it| it.lost);
         Ok(lost.any(|lost| lost.refuses && lost.head.tenant() == head.tenant()))
     }
 
@@ -395,10 +426,13 @@ impl Admin {
         places: &'a BTreeSet<Place>,
         names: Option<&[TenantName]>,
         limit: Duration,
-    ) -> Vec<(&'a Place, Vec<Lost>)> {
+    ) -> Vec<Losses<'a>> {
         let answers = self.ask_all(places, Order::Recheck(names.map(<[_]>::to_vec)), limit).await;
-        let lost =
-            |(place, outcome)| if let Outcome::Lost(lost) = outcome { Some((place, lost)) } else { None };
+        let lost = |(place, outcome)| match outcome {
+            Outcome::Lost(lost) => Some(Losses { place, lost, is_whole: true }),
+            Outcome::LostAtLeast(lost) => Some(Losses { place, lost, is_whole: false }),
+            _ => None,
+        };
         answers.into_iter().filter_map(lost).collect()
     }
 

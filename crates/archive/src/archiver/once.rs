@@ -82,8 +82,9 @@ impl Archiver<'_> {
 
     /// A failure for each tenant that a host has and the ledger lacks. The ledger is known to have the `listed` ones.
     async fn lost_by_the_ledger(&self, listed: &BTreeMap<Key, Mark>) -> Result<Vec<anyhow::Error>> {
-        let unlisted = self.fleet.served().into_keys().filter(|key| !listed.contains_key(key));
-        let mut unlisted = BTreeSet::from_iter(unlisted);
+        let kept =
+            self.fleet.of_missed_hosts(self.admin).await.into_iter().chain(self.fleet.served().into_keys());
+        let mut unlisted = BTreeSet::from_iter(kept.filter(|key| !listed.contains_key(key)));
         unlisted.extend(self.fleet.unserved().await?);
         unlisted.retain(|(name, _)| self.settings.share.has(self.archive.shard_of(name)));
         let fates = fates(self.admin, Vec::from_iter(unlisted)).await?;

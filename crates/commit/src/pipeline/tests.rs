@@ -1,35 +1,66 @@
 #![allow(clippy::disallowed_methods, reason = "any instant will do")]
 
-use keelbox_chain::{Descriptor, Era, FenceKind, Lineage, Owner, RunId, TenantId};
+use keelbox_chain::{Descriptor, Era, FenceKind, Lineage, Owner, RunId, SigningKey, TenantId};
 
-use super::*;
-use crate::Outcome;
+use super::{
+    sealing::{LONGEST_LANDING, MAX_RIDING_BYTES},
+    *,
+};
+use crate::{Outcome, tick::PROMPT_HOLDERS};
+
+pub fn key() -> SigningKey {
+    SigningKey::from_seed(&[1; 32])
+}
+
+pub fn fence(key: &SigningKey) -> Head {
+    let descriptor = Descriptor {
+        name: "alice".parse().unwrap(),
+        sealed_key: "key".into(),
+        sealed_secret: "secret".into(),
+        public_key: key.public_key(),
+        quota_bytes: 1 << 30,
+        owner: Owner { host: "host-0".parse().unwrap(), address: "host-0:1".into(), run: RunId([2; 16]) },
+        mirrors: Vec::new(),
+        former: Vec::new(),
+        placement: Default::default(),
+        grants: Default::default(),
+        origin: None,
+    };
+    Head::start(Record::create(TenantId([3; 16]), descriptor, [4; 16], key)).unwrap()
+}
+
+pub fn commit(number: u64, sealed: Instant) -> Commit {
+    let (version, batch) = (Version { number, ..Version::EMPTY }, Batch::default());
+    Commit { version, bytes: 700, deadline: None, cargo: None, sealed, batch, own_syncs: 0 }
+}
+
+/// The next anchor, signed if it must be.
+pub fn next_anchor<M>(
+    pipeline: &mut Pipeline<M>,
+    mut signed: Option<Signed>,
+    key: &SigningKey,
+    now: Instant,
+) -> Option<Outgoing> {
+    loop {
+        match pipeline.anchor(&mut signed, now)? {
+            Next::Send(outgoing) => return Some(outgoing),
+            Next::Sign(signer, version) => signed = Some(signer.sign(version, key)),
+        }
+    }
+}
 
 struct Rig {
-    pipeline: Pipeline,
-    gate: Gate,
+    pipeline: Pipeline<()>,
+    key: SigningKey,
     now: Instant,
     sealed: u64,
+    own_syncs: u8,
 }
 
 impl Rig {
     fn new() -> Self {
-        let key = SigningKey::from_seed(&[1; 32]);
-        let descriptor = Descriptor {
-            name: "alice".parse().unwrap(),
-            sealed_key: "key".into(),
-            sealed_secret: "secret".into(),
-            public_key: key.public_key(),
-            quota_bytes: 1 << 30,
-            owner: Owner { host: "host-0".parse().unwrap(), address: "host-0:1".into(), run: RunId([2; 16]) },
-            mirrors: Vec::new(),
-            former: Vec::new(),
-            placement: Default::default(),
-            grants: Default::default(),
-            origin: None,
-        };
-        let head = Head::start(Record::create(TenantId([3; 16]), descriptor, [4; 16], &key)).unwrap();
-        Self { pipeline: Pipeline::new(head, key), gate: Gate::new(0), now: Instant::now(), sealed: 0 }
+        let key = key();
+        Self { pipeline: Pipeline::new(fence(&key), 0), key, now: Instant::now(), sealed: 0, own_syncs: 0 }
     }
 
     /// One whose first commit has been released.
@@ -42,30 +73,37 @@ impl Rig {
         rig
     }
 
+    fn write(&mut self, number: u64) -> crate::Ticket {
+        self.pipeline.wrote(number, (), || self.now).0
+    }
+
     fn seal(&mut self, bytes: u64, deadline: Option<u64>) {
         self.sealed += 1;
-        let version = Version { number: self.sealed, ..Version::EMPTY };
-        let cargo = self.pipeline.may_ride(bytes, 1, self.now).then(Bytes::new);
-        self.pipeline.sealed(Commit { version, bytes, deadline, cargo, sealed: self.now });
+        let (cargo, own_syncs) = (self.pipeline.may_ride(bytes, self.now).then(Bytes::new), self.own_syncs);
+        self.pipeline.sealed(Commit { bytes, deadline, cargo, own_syncs, ..commit(self.sealed, self.now) });
     }
 
     fn durable(&mut self, number: u64) -> Option<Slot> {
-        self.pipeline.note_durable(&mut self.gate, Durable::assumed(number))
+        self.pipeline.note_durable(Durable::assumed(number), |_| {})
+    }
+
+    fn anchor(&mut self, signed: Option<Signed>) -> Option<Outgoing> {
+        next_anchor(&mut self.pipeline, signed, &self.key, self.now)
     }
 
     /// The version of each anchor that is ready, with its word if it rides.
     fn send(&mut self) -> Vec<(u64, Option<u64>)> {
-        let sent = std::iter::from_fn(|| self.pipeline.anchor(&mut self.gate, self.now));
+        let sent = std::iter::from_fn(|| self.anchor(None));
         sent.map(|it| (it.record.version().number, it.ride.map(|ride| ride.word.0))).collect()
     }
 
     fn verdict(&mut self, verdict: Verdict) -> Option<u64> {
-        self.pipeline.verdict(&mut self.gate, verdict);
+        self.pipeline.answer(Answer::Anchor(verdict), 0, self.now);
         self.release()
     }
 
     fn release(&mut self) -> Option<u64> {
-        self.pipeline.release(&self.gate).map(|record| record.version().number)
+        self.pipeline.release(|_| {}).map(|record| record.version().number)
     }
 }
 
@@ -77,9 +115,9 @@ fn the_first_anchor_is_bare_and_those_behind_it_ride() {
     assert_eq!((rig.durable(0), rig.send()), (None, vec![]), "what a tally starts with is no word");
     assert_eq!((rig.durable(1), rig.send()), (None, vec![(1, None), (2, Some(1))]));
     assert_eq!([1, 2].map(|_| rig.verdict(Verdict::Published)), [Some(1), None]);
-    assert!(rig.pipeline.is_waiting(), "a drain waits for the holders too");
+    assert!(rig.pipeline.in_flight_since().is_some(), "a drain waits for the holders too");
     assert_eq!((rig.durable(2), rig.release()), (Some(Slot(2)), Some(2)));
-    assert!(!rig.pipeline.is_waiting());
+    assert!(rig.pipeline.in_flight_since().is_none());
 }
 
 #[test]
@@ -115,17 +153,17 @@ fn a_successors_fence_acknowledges_only_the_riders_that_are_durable() {
         rig.seal(700, None);
         rig.send();
         tips.push(rig.pipeline.tip.clone());
-        rig.gate.admit(number, true)
+        rig.write(number)
     });
     rig.durable(2);
-    let fence = tips[1].next_fence(FenceKind::Boot, tips[1].descriptor().clone(), [0; 16], &rig.pipeline.key);
+    let fence = tips[1].next_fence(FenceKind::Boot, tips[1].descriptor().clone(), [0; 16], &rig.key);
     let successor = Head { fence: fence.clone(), last: fence };
     assert_eq!(
         writes.map(|_| rig.verdict(Verdict::Rejected(Some(successor.clone())))),
         [Some(2), None, None]
     );
-    rig.gate.abandon();
-    let outcomes = writes.map(|write| rig.gate.outcome(write));
+    rig.pipeline.gate.abandon();
+    let outcomes = writes.map(|write| rig.pipeline.gate.outcome(write));
     assert!(matches!(outcomes, [Outcome::Open(_), Outcome::Unknown, Outcome::NotApplied]), "{outcomes:?}");
 }
 
@@ -136,7 +174,7 @@ fn a_reinstatement_in_a_later_slot_does_not_vouch_for_an_anchor() {
     rig.seal(700, None);
     rig.durable(1);
     rig.send();
-    let fence = Head::reinstate(Some(&rig.pipeline.tip), &kept, (Era(1), 2), [0; 16], &rig.pipeline.key);
+    let fence = Head::reinstate(Some(&rig.pipeline.tip), &kept, (Era(1), 2), [0; 16], &rig.key);
     assert_eq!(rig.verdict(Verdict::Rejected(Some(Head { fence: fence.clone(), last: fence }))), None);
 }
 
@@ -152,14 +190,11 @@ fn an_anchor_carries_the_deadlines_of_earlier_commits_until_those_are_published(
             if are_bare {
                 rig.durable(rig.sealed);
             }
-            let sent = rig.pipeline.anchor(&mut rig.gate, rig.now).unwrap();
+            let sent = rig.anchor(None).unwrap();
             assert_eq!((sent.deadline, sent.ride.is_none()), (carried, are_bare), "anchor {}", rig.sealed);
         }
-        assert_eq!(
-            rig.pipeline.next_deadline(),
-            None,
-            "a deadline that was met makes no later write overdue"
-        );
+        let (_, failure) = rig.pipeline.answer(Answer::Anchor(Verdict::Published), 99, rig.now);
+        assert_eq!(failure, None, "a deadline that was met makes no later write overdue");
     }
 }
 
@@ -181,21 +216,79 @@ fn a_second_commit_overlaps_a_small_one_and_waits_for_a_large_one() {
 fn an_anchor_that_is_signed_ahead_changes_nothing_that_is_sent() {
     let story = |signs_ahead: bool| {
         let (mut rig, mut sent) = (Rig::new(), Vec::new());
-        let mut stale = rig.pipeline.signer();
+        let mut stale = Some(Signer(rig.pipeline.tip.clone()));
         // Two commits share a bare anchor, two ride, and one is bare alone. The fourth is signed for a slot that has been taken.
         for (bytes, durable) in [(700, 0), (20_000, 2), (700, 2), (700, 2), (20_000, 5)] {
             let version = Version { number: rig.sealed + 1, ..Version::EMPTY };
-            let signer = if version.number == 4 { stale.take() } else { rig.pipeline.signer() };
-            if let Some(signer) = signer.filter(|_| signs_ahead) {
-                rig.pipeline.keep_signed(signer.sign(version));
-            }
+            let Turn::Seal(signer) = rig.pipeline.begin_turn(rig.now) else { panic!("it may seal") };
+            let signer = if version.number == 4 { stale.take() } else { signer };
+            let signed = signer.filter(|_| signs_ahead).map(|signer| signer.sign(version, &rig.key));
             rig.seal(bytes, None);
-            sent.push(rig.pipeline.anchor(&mut rig.gate, rig.now).map(|it| it.record));
+            rig.pipeline.end_turn();
+            sent.push(rig.anchor(signed).map(|it| it.record));
             rig.durable(durable);
-            sent.push(rig.pipeline.anchor(&mut rig.gate, rig.now).map(|it| it.record));
+            sent.push(rig.anchor(None).map(|it| it.record));
         }
         sent
     };
     assert_eq!(story(true), story(false));
     assert!(story(true).iter().flatten().map(|it| it.version().number).eq(2..=5));
+}
+
+#[test]
+fn an_answer_after_a_deadline_or_a_presumed_moment_releases_nothing_then_or_later() {
+    for (deadline, presumed, failure) in [(Some(50), 99, Failure::Overdue), (None, 50, Failure::Presumed)] {
+        let mut rig = Rig::under_way();
+        let writes = [(2, deadline), (3, None)].map(|(number, deadline)| {
+            let write = rig.write(number);
+            rig.seal(700, deadline);
+            write
+        });
+        rig.pipeline.presume(presumed);
+        rig.durable(2);
+        rig.send();
+        rig.durable(3);
+        for latest in [51, 0] {
+            assert_eq!(
+                rig.pipeline.answer(Answer::Anchor(Verdict::Published), latest, rig.now),
+                (None, Some(failure))
+            );
+        }
+        assert_eq!(writes.map(|it| rig.pipeline.reply(it)), [(); 2].map(|()| Reply::Shut(Outcome::Unknown)));
+    }
+}
+
+#[test]
+fn a_sealed_write_is_denied_only_once_its_commit_is_void() {
+    for (is_certain, outcome) in [(true, Outcome::NotApplied), (false, Outcome::Unknown)] {
+        let mut rig = Rig::new();
+        let writes = [1, 2].map(|number| rig.write(number));
+        rig.seal(700, None);
+        rig.pipeline.close();
+        let replies = |rig: &Rig| writes.map(|it| rig.pipeline.reply(it));
+        assert_eq!(replies(&rig), [Outcome::AwaitVersion(1), Outcome::NotApplied].map(Reply::Shut));
+        let failed = Vec::from_iter(rig.pipeline.to_void());
+        rig.pipeline.voided(&failed, is_certain);
+        assert_eq!(replies(&rig), [outcome, Outcome::NotApplied].map(Reply::Shut));
+    }
+}
+
+#[test]
+fn a_commit_stays_in_the_ring_and_with_its_committer_until_this_host_has_synced_it_too() {
+    let mut rig = Rig::under_way();
+    assert_eq!((rig.pipeline.ring.len(), rig.pipeline.may_leave(rig.now)), (0, Leave::Now));
+    rig.own_syncs = 1;
+    for number in [2, 3] {
+        rig.write(number);
+        rig.seal(700, None);
+        rig.send();
+        rig.durable(number);
+        assert_eq!(rig.verdict(Verdict::Published), Some(number));
+    }
+    rig.pipeline.note_own_sync(3);
+    assert_eq!((rig.pipeline.oldest(Stage::OwnDisk), rig.pipeline.oldest_pending()), (Some(rig.now), None));
+    let leaves = [rig.now, rig.now + LONGEST_LANDING].map(|now| rig.pipeline.may_leave(now));
+    assert_eq!(leaves, [Leave::Soon, Leave::NotSoon], "a hung disk must not stop its writes");
+    rig.pipeline.note_own_sync(2);
+    assert_eq!((rig.pipeline.ring.len(), rig.pipeline.may_leave(rig.now)), (0, Leave::Now));
 }

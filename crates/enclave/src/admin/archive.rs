@@ -106,7 +106,12 @@ impl Mark {
     pub fn new(head: &Head, version: Version) -> Self {
         let suspension = [u8::from(head.descriptor().grants.is_suspended())];
         let quota = head.descriptor().quota_bytes.to_le_bytes();
-        let digest = Digest::of(&[&head.tenant().0[..], &version.digest.0, &quota, &suspension].concat());
+        let mut marked = [&head.tenant().0[..], &version.digest.0, &quota, &suspension].concat();
+        let limits = &head.descriptor().grants.limits;
+        if !limits.is_empty() {
+            marked = postcard::to_extend(limits, marked).expect("limits serialise");
+        }
+        let digest = Digest::of(&marked);
         Self(*digest.0.first_chunk().expect("a digest is longer than a mark"))
     }
 }

@@ -9,7 +9,7 @@ use keelbox_chain::{
 use keelbox_ledger_client::ForceId;
 use keelbox_mirror::{Leftover, Lost};
 use keelbox_region::{Beyond, Chunk, Mismatch};
-use keelbox_seal::Secret;
+use keelbox_seal::{KeyBox, MoveOrder, Secret};
 use serde::{Deserialize, Serialize};
 
 use super::{Creation, Recall, RequestId, Vacancy};
@@ -94,6 +94,16 @@ pub enum Order {
     Copies,
     /// Level 9. The largest copy that this host would take now, if no copy were booked.
     Room,
+    /// Level 9. A creation whose first fence has these limits.
+    CreateLimited(Creation, Option<RequestId>, keelbox_chain::TenantLimits),
+    /// Level 9, in place of `MoveHere`. The host shows the order to the owner.
+    MoveHereBy(TenantName, Generation, MoveOrder),
+    /// Level 9. To a host that has the tenant's key: a box for that other host.
+    Lend(Head, HostName),
+    /// Level 9. Keeps a lent key for the orders that follow. With none, it fails unless the host has the key already.
+    Borrow(Head, Option<KeyBox>),
+    /// Level 9. `ReinstateWithout`, under a new key.
+    ReinstateRekeyed(Box<Reinstatement>, Withdrawals),
 }
 
 /// An operator's choice. It holds all that the fence needs, so any enclave can carry it out, whatever that remembers.
@@ -133,6 +143,10 @@ pub enum Change {
     RevokeCredential(Label),
     /// From level 8 on. A deletion that is declined unless the tenant is still as an archive has it.
     DeleteAt(super::Mark),
+    /// From level 9 on.
+    Limits(keelbox_chain::LimitsChange),
+    /// From level 9 on.
+    Rekey,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -162,6 +176,10 @@ pub enum Outcome {
     /// Level 8. The host's own comes first.
     Vouchers(HostReport, Vec<Voucher>),
     Copies(keelbox_seal::Edition, usize),
+    /// Level 9. In place of `Lost`, from a host that may have seen more heads than it can read.
+    LostAtLeast(Vec<Lost>),
+    /// Level 9.
+    Lent(KeyBox),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

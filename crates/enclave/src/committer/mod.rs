@@ -1,336 +1,109 @@
-//! The host's committer: the one task that takes every tenant's writes from memory to the ledger.
+//! The host's committers: the tasks that take every tenant's writes from memory to the ledger.
 //!
 //! ```text
 //! tick: seal all -> sign, one message to each witness -> published ----------\
 //!                \-> every few ticks: one sync, one message to each mirror -> durable -> release
 //! ```
 //!
-//! It decides nothing by itself. The rules and the pace are the machines of `keelbox_commit`, and this is their I/O.
+//! One does it all until it is busy. A generation has one committer at a time, and changes only with nothing in flight.
+//! They decide nothing by themselves. The rules and the pace are the machines of `keelbox_commit`, and this is their I/O.
 
 mod generation;
+mod load;
 mod sealing;
+mod task;
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
-    future::poll_fn,
-    mem,
-    pin::{Pin, pin},
-    sync::Arc,
-    task::{Context, Poll},
-    time::Duration,
-};
+use std::{array, future::poll_fn, sync::Arc};
 
-use futures::{FutureExt, StreamExt, future::BoxFuture};
 use keelbox_chain::SigningKey;
-use keelbox_machine::spread;
+use keelbox_commit::{Balance, MAX_COMMITTERS};
+use keelbox_ledger_client::witness_protocol::MAX_PIPES;
+use parking_lot::Mutex;
 use tokio::{
+    runtime::Handle,
     sync::{mpsc, oneshot},
-    time::{Instant, Sleep, sleep, sleep_until},
+    time::Instant,
 };
 
-use self::generation::{Due, Generation, Io, Job};
-use crate::{Error, env::Env, serving::Serving, signal::SignalId};
+use self::{generation::Generation, task::Task};
+use crate::{Error, env::Env, serving::Serving};
 
-/// How often the committer looks for a disk, a mirror or a ledger that has stalled, while it waits for any.
-const STALL_CHECK: Duration = Duration::from_millis(100);
+/// Requests take about as much time as their commits, so more committers than this would only take turns.
+const THREADS_PER_COMMITTER: usize = 2;
+const _: () = assert!(MAX_COMMITTERS <= MAX_PIPES, "a witness has room for the links of every committer");
 
-/// A tick takes so many generations from the line at a time.
-const ROUND_GENERATIONS: usize = 128;
-/// Fewer are done before another thread has woken.
-const SEALS_PER_THREAD: usize = 8;
-/// About half of a commit's work stays with the committer, so it could not keep up with more.
-const MAX_HELPERS: usize = 2;
-
-/// The way to the committer's task. Cheap to clone.
+/// The way to the committers. Cheap to clone.
 #[derive(Clone)]
-pub(crate) struct Committer {
-    /// A tenant has one generation at a time, which bounds the queue.
-    begun: mpsc::UnboundedSender<Generation>,
+pub(crate) struct Committer(Arc<Team>);
+
+struct Team {
+    /// A tenant has one generation at a time, which bounds the queues.
+    arrivals: [mpsc::UnboundedSender<Arrival>; MAX_COMMITTERS],
+    balance: Mutex<Balance>,
+}
+
+enum Arrival {
+    Generation(Box<Generation>),
+    /// Generations of this group of the ledger are about to come.
+    Group(usize),
 }
 
 impl Committer {
     pub fn start(env: Arc<Env>) -> Self {
-        let (begun, arrivals) = mpsc::unbounded_channel();
-        let mut task = Task {
-            io: Io::new(env),
-            arrivals,
-            generations: BTreeMap::new(),
-            to_seal: Line::default(),
-            to_send: Line::default(),
-            watched: Vec::new(),
-            signalled: Vec::new(),
-            next_tick: None,
-            batch_due: None,
-            stall_check: None,
-        };
-        tokio::spawn(keelbox_machine::in_crew(poll_fn(move |context| {
-            task.turn(context);
-            Poll::<()>::Pending
-        })));
-        Self { begun }
+        let by_threads = Handle::current().metrics().num_workers() / THREADS_PER_COMMITTER;
+        let most = if env.limits.commit_time.is_some() { MAX_COMMITTERS } else { by_threads };
+        let mut queues = Vec::new();
+        let arrivals = array::from_fn(|_| {
+            let (sender, queue) = mpsc::unbounded_channel();
+            queues.push(queue);
+            sender
+        });
+        let team = Arc::new(Team { arrivals, balance: Mutex::new(Balance::new(most)) });
+        env.metrics.committers.set(1);
+        for (number, queue) in queues.into_iter().enumerate() {
+            tokio::spawn(keelbox_machine::in_crew(stand_by(env.clone(), team.clone(), number, queue)));
+        }
+        Self(team)
     }
 
     /// Commits a generation's writes until it has drained, or has failed and said why. Every reply is then decided.
     pub fn run(&self, serving: Arc<Serving>, key: SigningKey) -> oneshot::Receiver<Result<(), Error>> {
         let (done, ended) = oneshot::channel();
-        // The task ends only with the runtime.
-        let _ = self.begun.send(Generation::new(serving, key, done));
+        let committer = self.0.balance.lock().place(Instant::now().into_std());
+        self.0.hand_over(Box::new(Generation::new(serving, key, done)), committer);
         ended
     }
 }
 
-struct Task {
-    io: Io,
-    arrivals: mpsc::UnboundedReceiver<Generation>,
-    generations: BTreeMap<SignalId, Generation>,
-    /// Those that may have a commit to seal, or be at their end.
-    to_seal: Line,
-    /// Those that may have an anchor or a check to send.
-    to_send: Line,
-    /// Those that may be waiting for the disk, a mirror or the ledger. Idle ones are not looked at.
-    watched: Vec<SignalId>,
-    signalled: Vec<SignalId>,
-    /// While it is set, requests do not wake the committer.
-    next_tick: Option<BoxFuture<'static, ()>>,
-    /// For a batch that no tick comes to send.
-    batch_due: Option<Pin<Box<Sleep>>>,
-    stall_check: Option<Pin<Box<Sleep>>>,
-}
-
-/// Generations in the order in which they came, each at most once.
-#[derive(Default)]
-struct Line {
-    order: VecDeque<SignalId>,
-    members: BTreeSet<SignalId>,
-}
-
-impl Line {
-    fn is_empty(&self) -> bool {
-        self.order.is_empty()
-    }
-
-    fn push(&mut self, id: SignalId) {
-        if self.members.insert(id) {
-            self.order.push_back(id);
-        }
-    }
-
-    fn put_back(&mut self, id: SignalId) {
-        if self.members.insert(id) {
-            self.order.push_front(id);
-        }
-    }
-
-    fn pop(&mut self) -> Option<SignalId> {
-        let id = self.order.pop_front()?;
-        self.members.remove(&id);
-        Some(id)
+impl Env {
+    /// How many committers the load calls for.
+    pub fn committers(&self) -> i64 {
+        self.metrics.committers.get()
     }
 }
 
-impl Task {
-    /// Does all that is due, and arranges to be woken for the next thing.
-    fn turn(&mut self, context: &mut Context) {
-        let has_rung = self.next_tick.take_if(|timer| timer.poll_unpin(context).is_ready()).is_some();
-        self.hear(context);
-        self.io.tick.set_gap(self.io.ledger.gap());
-        // Anchors first: they are the older writes, and should not wait while the newer ones are sealed.
-        let has_anchored = self.speak(false);
-
-        let began = Instant::now().into_std();
-        let is_tick = has_rung || self.next_tick.is_none() && self.io.tick.paused_until(began).is_none();
-        if is_tick {
-            self.seal(began);
-            self.hear_jobs(context);
-        }
-        let has_sealed = self.io.tick.end_sealing(began);
-        // Riders have the longer way. Confirmations alone may wait for the batch, and so go after it.
-        let has_ridden = self.speak(false);
-        self.send_batch(context);
-        let has_spoken = has_ridden || self.speak(is_tick);
-        self.end_stalled(context, has_anchored || has_sealed || has_spoken);
-        self.sleep(context, has_rung && (has_sealed || has_spoken));
-        self.await_batch(context);
+impl Team {
+    fn hand_over(&self, mut generation: Box<Generation>, committer: usize) {
+        generation.redirect(committer);
+        self.send(committer, Arrival::Generation(generation));
     }
 
-    fn send_batch(&mut self, context: &mut Context) {
-        if self.io.send_batch() {
-            self.batch_due = None;
-            // A sync that ends between two turns wakes the task only if it has been asked about.
-            self.hear_log(context);
-        }
+    fn send(&self, committer: usize, arrival: Arrival) {
+        // The tasks end only with the runtime.
+        let _ = self.arrivals[committer].send(arrival);
     }
+}
 
-    /// A timer of the runtime's wakes its threads when it is set and when it would have rung, even if it has been dropped.
-    /// So none is set while a tick will come about as soon.
-    fn await_batch(&mut self, context: &mut Context) {
-        let now = Instant::now().into_std();
-        let Some(due) = self.io.tick.batch_due(now) else { return };
-        self.io.env.log.wake_at_lingering(context.waker());
-        if self.next_tick.is_some() && self.io.tick.paused_until(now).is_some_and(|tick| tick <= due) {
-            return;
-        }
-        let due = Instant::from_std(due);
-        self.batch_due.take_if(|timer| timer.is_elapsed() || due < timer.deadline());
-        let timer = self.batch_due.get_or_insert_with(|| Box::pin(sleep_until(due)));
-        if due <= Instant::now() || timer.poll_unpin(context).is_ready() {
-            context.waker().wake_by_ref();
-        }
-    }
-
-    /// Takes in all that has happened since the last turn.
-    fn hear(&mut self, context: &mut Context) {
-        let signals = self.io.env.signals.clone();
-        signals.work.take(&mut self.signalled);
-        while let Poll::Ready(Some(generation)) = self.arrivals.poll_recv(context) {
-            generation.attend(&mut self.io);
-            self.signalled.push(generation.id());
-            self.generations.insert(generation.id(), generation);
-        }
-        for id in self.signalled.drain(..) {
-            let Some(generation) = self.generations.get(&id) else { continue };
-            generation.lower_signal();
-            self.to_seal.push(id);
-            self.to_send.push(id);
-        }
-
-        let mut outcomes = Vec::new();
-        let _ = self.io.ledger.poll_recv(context, &mut outcomes);
-        for (id, outcome, time) in outcomes {
-            self.with(id, |generation, io| generation.on_ledger(outcome, time.latest, io));
-        }
-
-        // The disk's news raises these too, and need not wake this task again.
-        signals.durable.take(&mut self.signalled);
-        self.hear_jobs(context);
-        self.hear_log(context);
-        signals.durable.take(&mut self.signalled);
-        let mut durable = mem::take(&mut self.signalled);
-        for id in durable.drain(..) {
-            self.with(id, Generation::on_durable);
-        }
-        self.signalled = durable;
-    }
-
-    fn hear_jobs(&mut self, context: &mut Context) {
-        while let Poll::Ready(Some((id, job))) = self.io.jobs.poll_next_unpin(context) {
-            self.with(id, |generation, io| generation.on_job(job, io));
-        }
-    }
-
-    fn hear_log(&mut self, context: &mut Context) {
-        let mut persisted = Vec::new();
-        while pin!(self.io.persister.next(&mut persisted)).poll(context).is_ready() {
-            for ((id, spans), outcome) in persisted.drain(..) {
-                let job = Job::Persisted(spans, outcome.map_err(Into::into));
-                self.with(id, |generation, io| generation.on_job(job, io));
-            }
-        }
-    }
-
-    /// Passes an event to a generation, unless that has ended.
-    fn with(&mut self, id: SignalId, event: impl FnOnce(&mut Generation, &mut Io)) {
-        if let Some(generation) = self.generations.get_mut(&id) {
-            event(generation, &mut self.io);
-            self.watched.extend(generation.begin_watch());
-            if generation.is_held_up() {
-                self.to_seal.push(id);
-            }
-            if generation.has_anchor() {
-                self.to_send.push(id);
-            }
-        }
-    }
-
-    fn seal(&mut self, began: std::time::Instant) {
-        let until = Instant::from_std(began + self.io.tick.sealing_time());
-        while Instant::now() < until && !self.to_seal.is_empty() {
-            self.seal_some(until);
-        }
-        self.io.tick.sealed(!self.to_seal.is_empty());
-    }
-
-    /// Those that it has no time for keep their places in the line.
-    fn seal_some(&mut self, until: Instant) {
-        let mut round = Vec::new();
-        for id in std::iter::from_fn(|| self.to_seal.pop()).take(ROUND_GENERATIONS) {
-            let Entry::Occupied(mut generation) = self.generations.entry(id) else { continue };
-            self.watched.extend(generation.get_mut().begin_watch());
-            match generation.get_mut().due() {
-                Due::Nothing => {}
-                Due::Seal(sealing) => round.push((id, round.is_empty(), sealing)),
-                Due::End => generation.remove().end(&mut self.io),
-            }
-        }
-        let helpers = (round.len() / SEALS_PER_THREAD).saturating_sub(1).min(MAX_HELPERS);
-        let attempts = spread(round, helpers, move |(id, is_first, sealing)| {
-            (id, (is_first || Instant::now() < until).then(|| sealing.attempt()))
-        });
-        let mut left = Vec::new();
-        for (id, attempt) in attempts {
-            let Entry::Occupied(mut generation) = self.generations.entry(id) else { continue };
-            match attempt.map(|attempt| generation.get_mut().on_attempt(attempt, &mut self.io)) {
-                None => left.push(id),
-                Some(true) => generation.remove().end(&mut self.io),
-                Some(false) if generation.get().has_anchor() => self.to_send.push(id),
-                Some(false) => {}
-            }
-        }
-        left.into_iter().rev().for_each(|id| self.to_seal.put_back(id));
-    }
-
-    /// Sends the ledger the anchors and checks that are ready, if it is time. True if any left.
-    fn speak(&mut self, is_tick: bool) -> bool {
-        let now = Instant::now().into_std();
-        if !self.io.tick.is_time_to_speak(is_tick, now) {
-            return false;
-        }
-        while let Some(id) = self.to_send.pop() {
-            self.with(id, Generation::send_to_ledger);
-        }
-        let has_sent = self.io.ledger.flush();
-        self.io.tick.spoke(has_sent, now);
-        has_sent
-    }
-
-    /// Gives up the generations that have waited too long.
-    fn end_stalled(&mut self, context: &mut Context, mut is_waiting: bool) {
-        if self.stall_check.take_if(|timer| timer.poll_unpin(context).is_ready()).is_some() {
-            let now = Instant::now();
-            self.watched.retain(|&id| {
-                let Entry::Occupied(mut generation) = self.generations.entry(id) else { return false };
-                if generation.get().fail_if_stalled(&self.io, now) {
-                    generation.remove().end(&mut self.io);
-                    return false;
-                }
-                generation.get_mut().keep_watch()
-            });
-            is_waiting = !self.watched.is_empty();
-        }
-        if is_waiting && self.stall_check.is_none() {
-            let _ = self.stall_check.insert(Box::pin(sleep(STALL_CHECK))).poll_unpin(context);
-        }
-    }
-
-    /// A host whose last tick had to be waited for, and found work, is busy. It sleeps until the next without a
-    /// wake-up for each request.
-    fn sleep(&mut self, context: &mut Context, is_busy: bool) {
-        let Env { signals, machine, .. } = &*self.io.env;
-        signals.durable.listen(context.waker());
-        if self.next_tick.is_some() {
-            return;
-        }
-        let now = Instant::now();
-        let paused_until = self.io.tick.paused_until(now.into_std()).map(Instant::from_std);
-        let next_tick = match paused_until {
-            Some(due) if is_busy || !self.to_seal.is_empty() || !self.to_send.is_empty() => due,
-            None if !self.to_seal.is_empty() => return context.waker().wake_by_ref(),
-            None if !self.to_send.is_empty() => now + self.io.tick.period().max(self.io.tick.sealing_time()),
-            _ => return signals.work.listen(context.waker()),
-        };
-        if self.next_tick.insert(machine.sleep_exact(next_tick)).poll_unpin(context).is_ready() {
-            self.next_tick = None;
-            context.waker().wake_by_ref();
-        }
+/// A committer that is not in use has no links and no timers.
+async fn stand_by(
+    env: Arc<Env>,
+    team: Arc<Team>,
+    number: usize,
+    mut queue: mpsc::UnboundedReceiver<Arrival>,
+) {
+    while let Some(first) = queue.recv().await {
+        let mut task = Task::new(env.clone(), team.clone(), number);
+        task.welcome(first);
+        poll_fn(|context| task.poll(context, &mut queue)).await;
     }
 }

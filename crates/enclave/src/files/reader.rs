@@ -135,7 +135,7 @@ async fn keep_readable(mut session: Session, unread: &Mutex<Option<View>>) {
             continue;
         }
         let view = unread.lock().clone().unwrap_or_default();
-        // Without it the stream goes on for as long as the files stay.
+        // A successor on this disk knows nothing of the stream.
         let _ = session.off_thread(move || view.blobs().for_each(Blob::keep_open)).await;
         let is_live;
         (session, is_live) = loop {

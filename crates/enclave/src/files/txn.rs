@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use keelbox_region::{Space, Txn};
+use keelbox_region::{Blob, Space, Txn};
 
 use super::{
     Content, EXTENT_BYTES, Entry, FileError, Labels, MAX_ACCESS_BYTES, MAX_FILE_BYTES, MAX_LABEL_BYTES,
@@ -134,7 +134,9 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     pub fn view(&mut self, name: &[u8], range: Range<u64>) -> Result<View, FileError> {
         let file = self.existing(name)?;
         let origin = Some(Origin { name: name.into(), version: (file.id, file.revision) }.into());
-        Ok(View { origin, ..self.extents(&file)?.view(clip(range, file.len))? })
+        let view = View { origin, ..self.extents(&file)?.view(clip(range, file.len))? };
+        view.blobs().for_each(Blob::outlast);
+        Ok(view)
     }
 
     /// Reads `len` bytes, or fewer if the file ends first.

@@ -13,7 +13,6 @@ use std::{
 };
 
 use keelbox_chain::{Descriptor, FenceKind, Head, RunId};
-use keelbox_commit::Gate;
 use keelbox_machine::Backoff;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -24,7 +23,6 @@ pub(crate) use self::orders::{Answer, Order, Purpose};
 use crate::{
     Error,
     access::Access,
-    admission::Pause,
     boot::{BOOT_TURN, Boot, BootError},
     chores::in_turn,
     committer::Committer,
@@ -139,6 +137,7 @@ impl Lifecycle {
                 biased;
                 () = serving.retired.cancelled() => None,
                 () = self.env.stopping.cancelled() => None,
+                () = self.env.succession.retired.cancelled() => None,
                 order = self.orders.recv() => order,
             };
             let order = match order.map(|order| self.vet(order, &serving)) {
@@ -184,19 +183,16 @@ impl Lifecycle {
         serving.access.tenure.await_clients().await;
         let ordered = Instant::now();
         let _ = timeout(SETTLING, serving.access.settle()).await;
-        self.serve_while(|| {
-            serving.replies.lock().admission.oldest_pending().is_some_and(|at| at <= ordered)
-        })
-        .await;
+        self.serve_while(|| serving.replies.oldest_pending().is_some_and(|at| at <= ordered)).await;
         self.outlast_long_transaction(serving).await;
         serving.end_early_answers().await;
         serving.is_ending.store(true, Relaxed);
-        self.serve_while(|| serving.replies.lock().awaits_holders()).await;
+        self.serve_while(|| serving.replies.look().awaits_holders()).await;
     }
 
     /// No generation can follow before it has ended, and requests wait longer for it than they would for an owner.
     async fn outlast_long_transaction(&self, serving: &Serving) {
-        let (began, long) = (Instant::now(), || serving.replies.lock().admission.long());
+        let (began, long) = (Instant::now(), || serving.replies.look().long());
         for _ in 0..LONG_ATTEMPTS.0 {
             let Some(attempt) = long().filter(|_| began.elapsed() < LONG_ATTEMPTS.1) else { return };
             self.serve_while(|| long() == Some(attempt)).await;
@@ -234,7 +230,7 @@ impl Lifecycle {
             self.successor().await;
             serving.fail(serving.fenced());
             sleep(LAST_VERDICTS).await;
-            serving.replies.advance(Gate::abandon);
+            serving.replies.abandon(serving.fenced());
             serving.drain();
             std::future::pending().await
         };
@@ -259,7 +255,7 @@ impl Lifecycle {
         }
         // One that was at rest has been replaced on purpose.
         if let Err(cause) = &drained
-            && serving.replies.lock().admission.pause != Pause::AtRest
+            && !serving.replies.look().is_at_rest()
         {
             tracing::warn!(tenant = %self.entry.name, generation = serving.generation.number, %cause, "generation ended");
         }
@@ -286,6 +282,12 @@ impl Lifecycle {
     }
 
     async fn boot(&mut self, head: Option<Head>) -> Next {
+        let env = self.env.clone();
+        if env.succession.has_predecessor()
+            && env.stopping.run_until_cancelled(env.succession.until_arrived()).await.is_none()
+        {
+            return Next::Stop;
+        }
         let read = tokio::select! {
             biased;
             head = self.head(head) => head,
@@ -302,10 +304,18 @@ impl Lifecycle {
         // If the boot fails, this is the generation that is offered to a mirror.
         self.env.mirrors.hold(&head);
         self.announce_boot();
-        let began = Instant::now();
+        let mut released = None;
+        if env.succession.has_predecessor() {
+            released = Box::pin(env.succession.ask_for(&self.entry, &head)).await;
+        }
+        let (began, is_released, head) = (Instant::now(), released.is_some(), released.unwrap_or(head));
         let descriptor = Descriptor { owner: self.env.me.clone(), ..head.descriptor().clone() };
         let purpose = Purpose { kind: FenceKind::Boot, asked_by: None };
-        match self.take(&head, &purpose, descriptor, Warrant::Named).await {
+        let taken = self.take(&head, &purpose, descriptor, Warrant::Named).await;
+        if is_released {
+            env.succession.note_taken(&self.entry.name, taken.as_ref().ok().map(|(head, _)| head.clone()));
+        }
+        match taken {
             Ok((_, next)) => next,
             Err(BootError::CloneAtWork) => {
                 self.yielded_to = Some(head.descriptor().owner.run);
@@ -331,13 +341,15 @@ impl Lifecycle {
         &mut self,
         head: &Head,
         Purpose { kind, asked_by }: &Purpose,
-        descriptor: Descriptor,
+        mut descriptor: Descriptor,
         warrant: Warrant,
     ) -> Result<(Head, Next), BootError> {
         let entry = self.entry.clone();
         let mut boot = Boot::new(&entry, head)?;
+        boot.write_under(&descriptor)?;
         boot.yields = warrant == Warrant::Named && head.descriptor().holders().nth(1).is_some();
         boot.is_durable = self.drained.as_ref().is_some_and(|it| *it.head.lock() == *head);
+        Box::pin(self.env.require_boxes(head, &boot.key, &mut descriptor)).await?;
         let fully = self.entry.is_unproven.load(Relaxed);
         self.require_unrewound(head).await?;
         let opened = match kind {
@@ -353,12 +365,16 @@ impl Lifecycle {
             self.close_sessions();
         }
         let key = boot.key.signing_key();
+        boot.fence_count = self.env.count_fence();
         let fence = head.next_fence(*kind, descriptor, self.env.machine.random(), &key);
         let fence = self.env.stamped(fence, Some(head), asked_by.as_ref(), &key);
         Box::pin(self.append(&boot, &fence)).await?;
         let head = Head { fence: fence.clone(), last: fence };
         let next = match opened {
-            Some(opened) => self.begin(boot, head.clone(), opened)?,
+            Some(opened) => {
+                boot.save_key(&head).await?;
+                self.begin(boot, head.clone(), opened)?
+            }
             None if head.is_deleted() => self.stand_down(&head),
             None => {
                 self.close_sessions();
@@ -424,7 +440,9 @@ impl Lifecycle {
         // A new era is an operator's order, and may name a process from before this one.
         let has_served =
             self.served.as_ref().is_some_and(|it| (it.tenant(), it.era()) == (head.tenant(), head.era()));
-        owner.run == me.run || (owner.host == me.host && !has_served && self.yielded_to != Some(owner.run))
+        let is_free = !has_served && self.yielded_to != Some(owner.run);
+        self.env.answers_for(owner)
+            && (owner.run == me.run || is_free || self.env.succession.has_failed(owner.run))
     }
 
     async fn head(&self, known: Option<Head>) -> Result<Head, Error> {

@@ -137,6 +137,7 @@ impl Lifecycle {
             boot.is_durable = true;
             let opened = boot.verify(&head, true).await?;
             boot.fence(&head.fence, after).await?;
+            boot.save_key(&head).await?;
             self.begin(boot, head.clone(), opened)
         };
         published.await.map(|next| (head, next)).map_err(|setback| setback.error())

@@ -87,8 +87,7 @@ impl Lifecycle {
         let go_on = async {
             sleep(*patience).await;
             // Once the ledger has closed the generation, its writes could only be left in doubt.
-            let ticket = serving.replies.with(|gate| gate.admit(0, false));
-            serving.signal.raise();
+            let ticket = serving.replies.arrive().ticket(0);
             if Pending::at_gate(serving.replies.clone(), ticket, Ok(())).await.is_ok() {
                 self.resume(running);
                 has_resumed = true;

@@ -63,7 +63,7 @@ impl Lifecycle {
     pub(super) fn stand_down(&mut self, head: &Head) -> Next {
         // The folder is a mirror's business from here on: it is kept current and its owner watched, or it is removed.
         self.env.mirrors.hold(head);
-        if !head.is_deleted() && head.descriptor().owner.host == self.env.me.host {
+        if !head.is_deleted() && self.env.answers_for(&head.descriptor().owner) {
             self.env.lost_to_clone.send_replace(());
             return self.leave(Phase::Fenced(owned_by(head)));
         }

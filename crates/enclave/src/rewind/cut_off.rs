@@ -93,7 +93,7 @@ pub(crate) async fn list_folders(machine: &Machine, store: &Store, mirrors: &Mir
 pub(super) async fn keep_examining(env: Arc<Env>) {
     // A power cut can leave a young tenant's commits only in the log.
     env.log.first_replay().await;
-    tokio::spawn(keep_replaying(env.clone()));
+    env.succession.spawn(keep_replaying(env.clone()));
     list_folders(&env.machine, &env.store, &env.mirrors).await;
     let watch = |group| {
         let rewinds = stream::unfold(
@@ -147,6 +147,9 @@ impl Env {
             let names = self.mirrors.unexamined().clone();
             let examine = |name: TenantName| async move {
                 match self.head(&name).await {
+                    Ok(head) if self.is_stranger_to(&head).await => {
+                        self.mirrors.unexamined().remove(&name);
+                    }
                     Ok(head) => drop(self.examine(&head, Occasion::Background).await),
                     Err(Error::NoSuchTenant) => drop(self.mirrors.unexamined().remove(&name)),
                     Err(_) => {}
@@ -158,6 +161,13 @@ impl Env {
             }
             let _ = timeout(retry.pause(), self.mirrors.newly_unexamined()).await;
         }
+    }
+
+    /// Whether this host has neither the key nor any file of the tenant. The folder of its name is then another's.
+    async fn is_stranger_to(&self, head: &Head) -> bool {
+        let (store, name, tenant) = (self.store.files(), head.descriptor().name.clone(), head.tenant());
+        self.mirrors.key_of(head).is_err()
+            && matches!(self.machine.blocking(move || store.bytes_of(&name, tenant, None)).await, Ok(None))
     }
 
     /// For a boot whose version has opened, since the files may have come only now.
@@ -199,7 +209,7 @@ impl Env {
         let lost = Vec::from_iter(earlier.iter().filter(|end| end.is_lost_to(&chain, &fences)));
         if let Some((first, last)) = lost.first().zip(lost.last()) {
             self.require_none_seen(&head).await?;
-            let key = self.keys.key_of(&head).map_err(Error::try_again)?.signing_key();
+            let key = self.mirrors.keys_for_reading(&head).map_err(Error::try_again)?.signing_key();
             let at_fork = first.fork(&chain, &fences).map(|(fence, next)| {
                 let is_restore = next.version().segment.generation > fence.generation().number;
                 let version = if is_restore { fence.version() } else { next.version() };
@@ -241,7 +251,8 @@ impl Env {
     /// Oldest first, without those that `head` evidently has or has settled. With them come the segments that could be read.
     async fn ends(&self, head: &Head, voids: Vec<Digest>) -> Result<(Vec<End>, Endings), Error> {
         let (folder, base) = (self.folder_of(head)?, head.version());
-        let endings = self.machine.blocking(|| contained(move || folder.unexamined_endings(&voids))).await;
+        let read = move || folder.unexamined_endings(&base, &voids);
+        let endings = self.machine.blocking(|| contained(read)).await;
         let mut endings = endings.unwrap_or_default();
         let mut commits = std::mem::take(&mut endings.commits);
         commits.retain(|(it, stamp)| {

@@ -16,17 +16,17 @@ use keelbox_chain::{
 };
 use keelbox_ledger_client::{ForceId, Verdict};
 use keelbox_region::{Beyond, Folder};
-use keelbox_seal::{Peer, Role};
+use keelbox_seal::{Boxes, Peer, Role};
 use keelbox_wire::{Node, Services, rpc};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
     LEDGER_WENT_BACK, Sighting, cannot_recall, level8,
     stamps::{self, Stamps},
     voids,
 };
-use crate::{Enclave, Env, Error, checked, chores::contained, phase::Phase};
+use crate::{Enclave, Env, Error, checked, chores::contained, phase::Phase, unsealable};
 
 const SERVICE: &str = "commits-beyond";
 const HOLDER_DEADLINE: Duration = Duration::from_secs(5);
@@ -46,6 +46,8 @@ pub(crate) struct Checks {
     looks: Semaphore,
     /// The generations that the ledger has turned a fence after away. Another try would cost it a close for nothing.
     failed: Mutex<BTreeMap<TenantId, (Generation, ForceId)>>,
+    /// When an operator was last shown each tenant's commits, which a reinstatement may then keep.
+    pub(super) shown: Mutex<BTreeMap<TenantId, Instant>>,
 }
 
 impl Checks {
@@ -58,6 +60,7 @@ impl Checks {
             missing_links: rpc::Clients::new(node, level8::MISSING_SERVICE),
             looks,
             failed: Mutex::default(),
+            shown: Mutex::default(),
         }
     }
 }
@@ -185,12 +188,12 @@ impl Env {
 
     pub(super) fn folder_of(&self, head: &Head) -> Result<Folder, Error> {
         let name = &head.descriptor().name;
-        let foreign = |_| Error::Refused(format!("that head of {name} was not made by this fleet"));
-        Ok(self.store.folder(name, head.tenant(), &self.keys.key_of(head).map_err(foreign)?))
+        Ok(self.store.folder(name, head.tenant(), &self.mirrors.keys_for_reading(head).map_err(unsealable)?))
     }
 
     /// [`look_beyond`](Self::look_beyond), once the other holders have given what those commits lack here.
     pub async fn heal_and_look_beyond(&self, head: Head) -> Result<Beyond, Error> {
+        self.checks.shown.lock().insert(head.tenant(), Instant::now());
         let (mut beyond, mut asked) = (self.look_beyond(head.clone()).await?, Vec::new());
         for _ in 0..MAX_HEALING_ROUNDS {
             let (folder, base) = (self.folder_of(&head)?, head.clone());
@@ -224,8 +227,16 @@ impl Env {
     async fn read_beyond(&self, folder: Folder, head: Head, voids: Vec<Digest>) -> Result<Beyond, Error> {
         let (name, generation) = (head.descriptor().name.clone(), head.generation().number);
         let is_log_unread = self.log.has_unread();
+        let look = move || {
+            let mut beyond = folder.beyond(&head, &voids)?;
+            // A reinstatement has only the keys of the head that it keeps, so that head cannot go on with another branch's commits.
+            beyond
+                .lines
+                .retain(|it| Boxes::has_key(head.descriptor(), folder.key_id_for(it.version.segment)));
+            Ok(beyond)
+        };
         let _turn = self.checks.looks.acquire().await;
-        let beyond = self.machine.blocking(|| contained(move || folder.beyond(&head, &voids))).await;
+        let beyond = self.machine.blocking(|| contained(look)).await;
         let mut beyond = beyond.map_err(|error| self.disk_error(&name, error))?;
         if is_log_unread {
             beyond.mark_unread(generation);

@@ -66,7 +66,7 @@ pub(crate) async fn tell_holders(env: Arc<Env>) {
             for host in head.descriptor().holders().filter(|host| **host != env.me.host) {
                 let untold = holders.entry(host.clone()).or_insert_with(|| {
                     let untold = Untold::default();
-                    tokio::spawn(keep_telling(env.clone(), host.clone(), untold.clone()));
+                    env.succession.spawn(keep_telling(env.clone(), host.clone(), untold.clone()));
                     untold
                 });
                 untold.send_modify(|heads| drop(heads.insert(head.tenant(), head.clone())));

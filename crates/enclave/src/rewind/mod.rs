@@ -46,20 +46,21 @@ pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
     names::register(&enclave.env, services);
     stamps::register(&enclave.env, services);
     voids::register(&enclave.env, services);
-    tokio::spawn(cut_off::keep_examining(enclave.env.clone()));
-    tokio::spawn(names::keep_answering(enclave.env.clone()));
-    tokio::spawn(saved::keep(enclave.env.clone()));
-    tokio::spawn(inquiry::run(enclave.env.clone()));
-    tokio::spawn(inquiry::note_links(enclave.env.clone()));
-    tokio::spawn(holders::tell_holders(enclave.env.clone()));
-    tokio::spawn(forced::end_generations(enclave.clone()));
-    tokio::spawn(refuse_disputed(enclave.clone()));
+    let succession = &enclave.env.succession;
+    succession.spawn(cut_off::keep_examining(enclave.env.clone()));
+    succession.spawn(names::keep_answering(enclave.env.clone()));
+    succession.spawn(saved::keep(enclave.env.clone()));
+    succession.spawn(inquiry::run(enclave.env.clone()));
+    succession.spawn(inquiry::note_links(enclave.env.clone()));
+    succession.spawn(holders::tell_holders(enclave.env.clone()));
+    succession.spawn(forced::end_generations(enclave.clone()));
+    succession.spawn(refuse_disputed(enclave.clone()));
 }
 
 /// Has each disputed tenant look again, which refuses it for as long as the dispute lasts.
 async fn refuse_disputed(enclave: Enclave) {
     let (env, alarm) = (&enclave.env, Arc::new(Notify::new()));
-    tokio::spawn(alarm::sound(env.clone(), alarm.clone()));
+    env.succession.spawn(alarm::sound(env.clone(), alarm.clone()));
     loop {
         for name in env.mirrors.seen().newly_disputed().await {
             let tenant = enclave.entry(&name);
@@ -107,22 +108,20 @@ impl Env {
     }
 
     /// The heads of these names, or of all, that this host has seen published and that the ledger lacks now.
-    pub async fn recheck(&self, names: Option<&[TenantName]>) -> Result<Vec<Lost>, Error> {
-        if self.mirrors.has_unread_heads() {
-            return Err(Error::TryAgain(cannot_recall(&self.me.host)));
-        }
+    pub async fn recheck(&self, names: Option<&[TenantName]>) -> Vec<Lost> {
         let seen = self.mirrors.seen();
         let Some(names) = names else {
             self.mirrors.check_heads().await;
-            return Ok(seen.lost());
+            return seen.lost();
         };
         let known = names.iter().filter(|name| seen.knows(name));
         let readings = join_all(known.map(|name| self.mirrors.read_head(name))).await;
-        Ok(readings.into_iter().flat_map(|it| it.lost).collect())
+        readings.into_iter().flat_map(|it| it.lost).collect()
     }
 }
 
-fn cannot_recall(host: &HostName) -> String {
+/// What to tell an operator of a host that has an unread file of heads.
+pub fn cannot_recall(host: &HostName) -> String {
     format!(
         "{host} cannot read the heads that it has seen: restart it once its disk is mended, or without its file \
          `heads.unread` (or else `heads`) to give them up"

@@ -3,30 +3,31 @@
 use bytes::Bytes;
 use keelbox_chain::{Descriptor, Head, Label, Lineage, Rotation, Terms, Version, Withdrawals};
 use keelbox_ledger_client::Verdict;
-use keelbox_seal::Secret;
+use keelbox_seal::{Secret, TenantKey};
 
-use crate::{Env, Error, admin::Reinstatement, checked};
+use crate::{Env, Error, admin::Reinstatement, checked, unsealable};
 
 impl Env {
     /// Appends the fence, unless the ledger has moved from the head that was expected. Its holders then boot the tenant as after any other.
     pub async fn reinstate(&self, choice: &Reinstatement, asked_by: Option<&Label>) -> Result<(), Error> {
-        self.reinstate_without(&Withdrawals::default(), choice, asked_by).await
+        self.reinstate_without((&Withdrawals::default(), false), choice, asked_by).await
     }
 
-    /// The same, without what other branches of the chain have withdrawn.
+    /// The same, without what other branches of the chain have withdrawn. If it `rekeys`, one has given up the kept head's key.
     pub async fn reinstate_without(
         &self,
-        withdrawals: &Withdrawals,
+        (withdrawals, rekeys): (&Withdrawals, bool),
         Reinstatement { kept, former, expected, rank, gives_up_writes, version, force }: &Reinstatement,
         asked_by: Option<&Label>,
     ) -> Result<(), Error> {
         let head = checked(kept.head().clone())?;
         let name = &head.descriptor().name;
-        let key = self.keys.key_of(&head).ok().map(|key| key.signing_key());
+        let tenant_key = self.mirrors.key_of(&head).ok();
         // A head names its own public key, so its signatures prove nothing until that is seen to be the tenant's.
-        let key = key
-            .filter(|key| key.public_key() == head.descriptor().public_key)
+        let mut tenant_key = tenant_key
+            .filter(|key| key.signing_key().public_key() == head.descriptor().public_key)
             .ok_or_else(|| Error::Refused(format!("that head of {name} was not made by this fleet")))?;
+        let key = tenant_key.signing_key();
         if Lineage::of(&head).spans().rev().zip(kept.spans().rev()).any(|(signed, given)| signed != given) {
             return Err(Error::Refused(format!("that head of {name} names other ancestors")));
         }
@@ -38,12 +39,20 @@ impl Env {
         }
         let mut descriptor = head.descriptor().clone();
         withdrawals.apply(&mut descriptor.grants, rank.1);
-        if let Some(rotation) = &withdrawals.rotates {
-            descriptor.sealed_secret = self.sealed_secret_after(rotation, &head)?;
-        }
         descriptor
             .former
             .extend(former.iter().filter(|host| head.descriptor().holders().all(|it| it != *host)).cloned());
+        if rekeys {
+            self.meet_holders(&head).await?;
+            tenant_key = self.rekey(&head, &mut descriptor, rank.1)?;
+        }
+        descriptor.sealed_secret = match &withdrawals.rotates {
+            Some(rotation) if rekeys => self.secret_under(&tenant_key, rotation, &head),
+            Some(rotation) => self.sealed_secret_after(rotation, &head)?,
+            None => descriptor.sealed_secret,
+        };
+        // One that is down needs no box: it has the key by the head that made it a holder.
+        self.box_for_holders((head.tenant(), &tenant_key), Some(&head), &mut descriptor).await;
         let version = match version {
             Some(version) => {
                 Some((*version, self.vouch_for(version, &head, &descriptor, expected.as_ref()).await?))
@@ -79,11 +88,26 @@ impl Env {
         }
     }
 
+    /// The newest secret may be under another branch's key, which the reinstatement will lack. So may this host.
+    fn secret_under(&self, key: &TenantKey, rotation: &Rotation, head: &Head) -> Bytes {
+        let newest = match (rotation, self.mirrors.keys_for_reading(head)) {
+            (Rotation::To(sealed), Ok(all)) => self.keys.unseal_secret_with(head.tenant(), &all, sealed).ok(),
+            _ => None,
+        };
+        let secret = newest.unwrap_or_else(|| {
+            tracing::warn!(tenant = %head.descriptor().name, "no secret of the tenant works until `tenant rotate-secret` gives one");
+            Secret::generate(&self.machine)
+        });
+        key.seal_secret(&self.machine, head.tenant(), &secret)
+    }
+
     fn sealed_secret_after(&self, rotation: &Rotation, head: &Head) -> Result<Bytes, Error> {
         let Self { keys, machine, .. } = self;
         match rotation {
-            Rotation::Fresh => Ok(keys.seal_secret(machine, head.tenant(), &Secret::generate(machine))),
-            Rotation::To(sealed) if keys.unseal_secret(head.tenant(), sealed).is_ok() => Ok(sealed.clone()),
+            Rotation::Fresh => {
+                keys.seal_secret(machine, head, &Secret::generate(machine)).map_err(unsealable)
+            }
+            Rotation::To(sealed) if keys.unseal_secret(head, sealed).is_ok() => Ok(sealed.clone()),
             Rotation::To(_) => {
                 Err(Error::Refused(format!("that is no secret of {}", head.descriptor().name)))
             }

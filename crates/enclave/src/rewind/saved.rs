@@ -27,7 +27,7 @@ pub(super) async fn keep(env: Arc<Env>) {
         disk: env.machine.disk.clone(),
         path: env.store.files().disk_dir().join(FILE),
         magic: MAGIC,
-        key: env.keys.host_key(KEY_CONTEXT, &env.me.host),
+        key: env.keys.own_key(KEY_CONTEXT),
     };
     let mut saved = read(&env, file.clone()).await;
     env.ledger.remember(&saved.revocations);
@@ -73,21 +73,17 @@ mod tests {
 
     use keelbox_chain::TenantId;
     use keelbox_machine::Machine;
-    use keelbox_seal::FleetKey;
+    use keelbox_seal::Keyring;
 
     use super::*;
 
     #[test]
     fn the_golden_file_opens() {
-        let keys: FleetKey = postcard::from_bytes(&[3; 32]).unwrap();
+        let keys = Keyring::from_bytes([3; 32], "host");
         let (path, host) =
             (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/reports-1"), "host".parse().unwrap());
-        let file = TaggedFile {
-            disk: Machine::os().disk,
-            path,
-            magic: MAGIC,
-            key: keys.host_key(KEY_CONTEXT, &host),
-        };
+        let file =
+            TaggedFile { disk: Machine::os().disk, path, magic: MAGIC, key: keys.own_key(KEY_CONTEXT) };
         let lost = Sighting { name: "lost".parse().unwrap(), tenant: TenantId([7; 16]), keeper: host };
         let saved: Saved = file.decode(&file.bytes().unwrap()).unwrap();
         assert_eq!((saved.revocations[0].host.as_str(), saved.sightings), ("gone", [lost].into()));

@@ -45,10 +45,9 @@ pub(super) fn register(env: &Arc<Env>, services: &mut Services) {
 }
 
 impl Serving {
-    /// The stamp for a commit that is sealed now.
-    pub(crate) fn stamp(&self) -> Option<Stamp> {
-        let (published, milestone) =
-            (self.replies.lock().gate.released(), self.env.ledger.milestone(self.group));
+    /// The stamp for a commit that is sealed now, when the gate has released the version `published`.
+    pub(crate) fn stamp(&self, published: u64) -> Option<Stamp> {
+        let milestone = self.env.ledger.milestone(self.group);
         let released = Some(Released::of(&self.head.lock()));
         Some(Stamp { era: self.era, published, milestone, released })
     }

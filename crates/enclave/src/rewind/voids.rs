@@ -3,7 +3,8 @@
 //! A generation that fails may have sealed commits which it will never anchor. On a disk those look like acknowledged ones,
 //! so a reinstatement would keep them. The holders therefore record them as **void** before their writers are answered.
 //!
-//! The answer is certain once two holders have synced that, or the only one. Otherwise the writers get `UNKNOWN`.
+//! The answer is certain once two holders have synced that, or the only one. Otherwise the writers get `UNKNOWN`. So they do if an
+//! operator has been shown this host's commits since the generation began, as a reinstatement may already have kept them.
 
 use std::{future::ready, sync::Arc, time::Duration};
 
@@ -33,18 +34,16 @@ pub(super) fn register(env: &Arc<Env>, services: &mut Services) {
 impl Serving {
     /// Runs from a generation's drain until its end.
     pub(crate) async fn void_failed_commits(self: Arc<Self>) {
-        while let Some(commits) = self.replies.next_to_void().await {
+        while let Some(commits) =
+            std::future::poll_fn(|context| self.replies.poll_to_void(context.waker())).await
+        {
             let digests = Vec::from_iter(commits.iter().map(|it| it.digest));
             let is_certain = timeout(PATIENCE, self.record_voids(&digests)).await.unwrap_or(false);
             if !is_certain {
                 tracing::warn!(tenant = %self.folder.name(), "cannot save which commits have failed");
             }
-            self.replies.decide(|state| {
-                state.sealed.retain(|it| !commits.contains(it));
-                state.unvoided =
-                    commits.last().filter(|_| !is_certain).map_or(state.unvoided, |it| it.number);
-                None
-            });
+            let are_shown = self.env.checks.shown.lock().get(&self.tenant).is_some_and(|at| *at > self.began);
+            self.replies.change(|pipeline| pipeline.voided(&commits, is_certain && !are_shown));
         }
     }
 

@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use keelbox_chain::TenantId;
 use keelbox_seal::Secret;
-use tokio::sync::Semaphore;
 
 use super::Session;
 use crate::{Error, access::Pass, phase::Phase, serving::Serving};
@@ -35,8 +34,7 @@ impl Session {
 
     /// A session for work that serves the whole tenant. It takes no seat, and ends only when the tenant leaves.
     pub fn for_upkeep(&self) -> Self {
-        let seat = Arc::new(Semaphore::new(1)).try_acquire_owned().expect("it is new");
-        Self { _seat: Arc::new(seat), ..self.with(&self.access.upkeep) }
+        Self { seat: Arc::default(), ..self.with(&self.access.upkeep) }
     }
 
     /// The [stranger's](crate::Tenant::stranger) session that this one has come from. It shares the seat.

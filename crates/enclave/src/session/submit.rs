@@ -14,6 +14,7 @@ use std::{
 };
 
 use futures::future::{BoxFuture, FutureExt, try_join_all};
+use keelbox_commit::Refusal;
 use keelbox_region::{
     Allowance, Blob, Error as RegionError, Grant, KEY_WORK, Pins, Shortage, Time, Txn, Upload,
 };
@@ -27,7 +28,6 @@ use tokio::{
 use super::{Arrived, HOLD_POLL, MAX_DISK_TRIPS, Session, heal_or_await_boot};
 use crate::{
     Error, LedgerTime, Pending,
-    admission::Refusal,
     serving::{Serving, plain},
 };
 
@@ -120,11 +120,14 @@ impl Session {
     /// [`submit`](Self::submit) for a body that reads many keys, which it would fetch from the disk one after
     /// another. If it cannot run at once, the `prefetches` first run side by side, only to fill the cache.
     ///
-    /// `arrived` must have been made after the request arrived, or the answer may be stale.
+    /// `arrived` must have been made after the request arrived, or the answer may be stale. A body that keeps the lock, since
+    /// it reads before it writes, should have a deadline `in_line`. It may then wait for another such one, and run on that one's
+    /// thread. After that deadline it runs only if the caller polls again.
     pub async fn submit_many<T, F, R>(
         &self,
         body: F,
         arrived: Option<&Arrived>,
+        in_line: Option<Instant>,
         prefetches: impl FnOnce() -> Vec<R>,
     ) -> Pending<T>
     where
@@ -137,13 +140,32 @@ impl Session {
             Ok(_) if !may_write && txn.wrote() => Err(RegionError::ReadOnly),
             outcome => outcome,
         };
-        let first = self.if_serving(|serving| {
-            let allowance = Allowance { work: SLICE_WORK, memory: None, is_alone: false };
-            let charge = || self.share.transaction_charge();
-            attempt(serving, &Pins::default(), &allowance, charge, &body, arrived, None)
-                .map_err(|obstacle| Some((serving.clone(), obstacle)))
-        });
-        let failed = match first.unwrap_or(Err(None)) {
+        let desk = in_line.and_then(|deadline| self.if_serving(|serving| (serving.desk.clone(), deadline)));
+        let at_once = match &desk {
+            None => Ok(self.attempt_at_once(&body, arrived)),
+            Some(line @ (desk, _)) => {
+                desk.step_up(&self.share).map(|_place| self.attempt_at_once(&body, arrived)).ok_or(line)
+            }
+        };
+        let (first, body) = match at_once {
+            Ok(first) => (first, body),
+            Err((desk, deadline)) => {
+                let (session, arrived) = (self.clone(), arrived.cloned());
+                let job = move |is_in_time: bool| match is_in_time {
+                    true => (session.attempt_at_once(&body, arrived.as_ref()), body),
+                    false => (Err(None), body),
+                };
+                match desk.wait_in_line(&self.share, *deadline, job).await {
+                    Some(served) => served,
+                    None => {
+                        return Pending::failed(Error::Unknown(
+                            "the task that was to run it has ended".into(),
+                        ));
+                    }
+                }
+            }
+        };
+        let failed = match first {
             Ok(pending) => return pending,
             Err(failed) => failed,
         };
@@ -163,6 +185,35 @@ impl Session {
         };
         // Boxed, so that the common case above stays a small future.
         Box::pin(slowly).await.unwrap_or_else(Pending::failed)
+    }
+
+    /// From memory, and for one slice of work. There is no obstacle if no generation takes the session's requests.
+    fn attempt_at_once<T>(
+        &self,
+        body: &impl Fn(&mut Txn) -> Result<T, RegionError>,
+        arrived: Option<&Arrived>,
+    ) -> Result<Pending<T>, Option<(Arc<Serving>, Obstacle)>> {
+        let attempted = self.if_serving(|serving| {
+            let allowance = Allowance { work: SLICE_WORK, memory: None, is_alone: false };
+            let charge = || self.share.transaction_charge();
+            attempt(serving, &Pins::default(), &allowance, charge, body, arrived, None)
+                .map_err(|obstacle| Some((serving.clone(), obstacle)))
+        });
+        attempted.unwrap_or(Err(None))
+    }
+
+    /// What brings the little that `part` reads into the cache, unless it is there. Any failure is left to the transaction that
+    /// needs it.
+    pub fn fetch_ahead<R>(&self, part: R) -> Option<impl Future<Output = ()> + Send + use<R>>
+    where
+        R: Fn(&mut Txn) -> Result<(), RegionError> + Send + 'static,
+    {
+        let serving = self.if_serving(Arc::clone)?;
+        let running = serving.replies.enter(false).ok()?;
+        let tried = contain(|| serving.region.transact(&Pins::default(), &part));
+        drop(running);
+        let session = matches!(tried, Ok(Err(RegionError::Cold))).then(|| self.clone())?;
+        Some(async move { drop(session.prefetch(&serving, part).await) })
     }
 
     fn new_attempts(&self) -> Attempts {
@@ -209,14 +260,12 @@ impl Session {
                 Err(Obstacle::Held(why)) => {
                     serving.shipper.note_waiting_write();
                     // Waiting here costs less than running the body again and again.
-                    while !serving.replies.lock().admission.is_shut() {
+                    while !serving.replies.look().is_shut() {
                         serving.gauge_load();
                         if serving.obstacle().is_none() {
                             break;
                         }
-                        let since =
-                            *serving.replies.lock().admission.held_since.get_or_insert_with(Instant::now);
-                        if since.elapsed() > serving.env.limits.hold_wait {
+                        if serving.replies.note_held().elapsed() > serving.env.limits.hold_wait {
                             return Err(Error::try_again(why));
                         }
                         sleep(HOLD_POLL).await;
@@ -396,6 +445,10 @@ fn attempt<T>(
         Refusal::BehindLong => Obstacle::BehindLong,
     })?;
     let (held, would_publish) = (serving.obstacle(), serving.would_publish());
+    let refusal = held.filter(|_| {
+        let since = serving.replies.look().held_since().map(Instant::from_std);
+        since.is_some_and(|since| since.elapsed() > serving.env.limits.hold_wait)
+    });
     serving.keep_room_fresh();
     let commit_charge = std::cell::Cell::new(None);
     let time = serving.replies.time();
@@ -411,6 +464,10 @@ fn attempt<T>(
         txn.set_time(Time { heard: heard.as_millis(), now: timed.map(|(_, now)| now.as_millis()) });
         let result = body(txn);
         let obstacle = match (txn.shortage(), result) {
+            // It would be refused once it had got what it lacks.
+            (_, Err(RegionError::Cold)) if let Some(why) = refusal.filter(|_| txn.has_effect()) => {
+                Obstacle::Held(why)
+            }
             (Some(shortage), _) => Obstacle::Short(shortage),
             (None, Err(error)) => return Err(error),
             (None, Ok(value)) if !txn.wrote() => return Ok(Ok(value)),

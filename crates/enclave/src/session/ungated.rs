@@ -36,6 +36,6 @@ impl Session {
         F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
     {
         let read = move |txn: &mut Txn| body(txn).inspect(|_| txn.rollback());
-        self.submit_many(read, arrived, Vec::<fn(&mut Txn) -> _>::new).await.skip_gate()
+        self.submit_many(read, arrived, None, Vec::<fn(&mut Txn) -> _>::new).await.skip_gate()
     }
 }

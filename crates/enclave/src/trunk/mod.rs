@@ -1,86 +1,93 @@
 //! Trunks: the few links on which one host carries all its tunnels to another.
 //!
-//! Each tunnel is a stream of HTTP/2, with a window of its own, so a client that reads nothing holds up no other. The
-//! relaying host probes each trunk, and one that has gone silent ends with all its tunnels.
+//! A trunk is one stream of [frames](frame), with one task at each end. What many tunnels have written since that task's
+//! last turn goes out in one write. Each tunnel has a window of its own, so a client that reads nothing holds up no other.
 //!
-//! A trunk's first stream names no tenant. It carries the owner's [clock].
+//! The owner sends beats with the time on its [clock], and the relay answers each. A trunk that has gone silent ends with
+//! all its tunnels.
 //!
 //! An owner knows whether a relay has been away [since a tunnel was opened](presence), but not before. So it accepts each
 //! tunnel with the ledger's time, from which a relay that was frozen with its clock learns that its clients' writes are old.
 
 mod clock;
-mod end;
+mod far;
+mod frame;
+mod inbox;
+mod level8;
+mod near;
+mod outbox;
 mod presence;
+mod pump;
+mod spur;
+mod switch;
 
 use std::{
     collections::BTreeMap,
-    future::poll_fn,
     io,
-    pin::{Pin, pin},
     sync::{Arc, Weak},
-    task::Poll,
     time::Duration,
 };
 
-use bytes::Bytes;
-use h2::{
-    Ping, PingPong,
-    client::{Connection, SendRequest},
-};
-use http::{Request, Response};
+use futures::FutureExt;
 use keelbox_chain::{HostName, Owner, RunId, TenantName};
 use keelbox_ledger_client::{LedgerTime, Thaw};
-use keelbox_machine::{Stream, in_crew};
+use keelbox_machine::{Stream, in_crew, level::Level};
 use keelbox_seal::{Peer, Role};
-use keelbox_shares::{Charge, FREE_BYTES, Shares};
-use keelbox_wire::Node;
+use keelbox_shares::{Charge, Shares};
+use keelbox_wire::{Node, Services};
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    sync::{OnceCell, mpsc, oneshot},
-    time::{sleep, timeout},
+    io::AsyncReadExt,
+    sync::OnceCell,
+    time::{Instant, sleep},
 };
-use tokio_util::{
-    sync::{CancellationToken, DropGuard},
-    task::AbortOnDropHandle,
+use tokio_util::task::AbortOnDropHandle;
+
+use self::{clock::Follower, presence::Presence};
+pub use self::{
+    clock::OwnersClock,
+    presence::Relayer,
+    spur::{Spur, serve_spur},
 };
+pub(crate) use self::{far::Terminus, presence::VALIDITY};
 
-pub(crate) use self::presence::VALIDITY;
-pub use self::{clock::OwnersClock, presence::Relayer};
-use self::{end::End, presence::Presence};
-
-/// What a tunnel may have on its way in each direction, and what of that may wait in the sender's memory.
-const WINDOW_BYTES: u32 = 256 << 10;
-const UNSENT_BYTES: usize = 64 << 10;
-/// A tunnel's window towards a relay whose pool is nearly full. So much costs no charge.
-const NARROW_WINDOW_BYTES: u32 = FREE_BYTES as u32;
-/// The most that HTTP/2 allows, so that only each tunnel's own window holds it back.
-const TRUNK_WINDOW_BYTES: u32 = i32::MAX as u32;
-/// The buffers of one end of a trunk, with its TLS.
-const TRUNK_BYTES: usize = 96 << 10;
-/// A trunk's bytes pass through one task. So another is opened once all have this many tunnels, up to a few.
+/// A trunk's bytes pass through one task. So another is opened once all have this many tunnels, if the service allows.
 const BUSY_TUNNELS: usize = 8;
-const MAX_TRUNKS: usize = 4;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// Counted in probes' pauses, so that a process that was itself paused blames nobody.
 const SILENT_PAUSES: u32 = 3;
-const IDLE_PAUSES: u32 = 60;
-const TENANT_HEADER: &str = "tenant";
-/// One for each of the ledger's groups, in milliseconds.
-const TIME_HEADER: &str = "time";
+/// A trunk closes once it has had no tunnel at so many looks in a row.
+const IDLE_LOOKS: u32 = 12;
+const LOOK_EVERY: Duration = Duration::from_secs(5);
 
-/// Both ends take the same settings. The other end is an enclave, so the library's guards against floods would only
-/// end every tenant's tunnels for one's churn. Remembering reset streams would read the real clock.
-macro_rules! tuned {
-    ($builder:expr) => {
-        $builder
-            .initial_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(TRUNK_WINDOW_BYTES)
-            .max_send_buffer_size(UNSENT_BYTES)
-            .max_concurrent_reset_streams(0)
-            .max_pending_accept_reset_streams(usize::MAX)
-            .max_local_error_reset_streams(None)
-    };
+/// Where the trunks of one protocol lead.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Service {
+    name: &'static str,
+    /// Between two hosts. With fewer, each write carries more requests. With more, more cores carry long transfers.
+    most_trunks: usize,
+    level8_name: &'static str,
+}
+
+impl Service {
+    pub const RECORDS: Self = Self { name: "trunk-records", most_trunks: 1, level8_name: "relay-records" };
+    pub const FILES: Self = Self { name: "trunk-files", most_trunks: 4, level8_name: "relay-files" };
+
+    /// Whether a service of this name carries trunks.
+    pub fn is_named(name: &str) -> bool {
+        [Self::RECORDS, Self::FILES].iter().any(|it| [it.name, it.level8_name].contains(&name))
+    }
+
+    pub fn add_to(self, services: &mut Services, terminus: Terminus) {
+        let terminus = Arc::new(terminus);
+        let level8 = terminus.clone();
+        services.add(self.name, &[Role::Enclave], move |_, link| {
+            in_crew(terminus.clone().serve(link.into_stream())).map(drop)
+        });
+        services.add(self.level8_name, &[Role::Enclave], move |_, link| {
+            in_crew(level8.clone().serve_level8(link.into_stream())).map(drop)
+        });
+    }
 }
 
 /// The trunks that this host has dialled.
@@ -88,11 +95,12 @@ pub(crate) struct Trunks {
     node: Node,
     shares: Shares,
     thaw: Thaw,
-    /// By host, address and service.
+    /// By host, address, service, and whether level 9 was allowed. So the older trunks take no new tunnel once it is.
+    /// Last comes the run that the head names, since a trunk outlives its process's turn at an address.
     slots: Mutex<BTreeMap<Destination, Vec<Arc<Slot>>>>,
 }
 
-type Destination = (HostName, String, &'static str);
+type Destination = (HostName, String, Service, bool, RunId);
 
 /// A trunk, or the dial for one. The table holds it, and so does each of its tunnels.
 type Slot = OnceCell<Trunk>;
@@ -100,13 +108,28 @@ type Slot = OnceCell<Trunk>;
 struct Trunk {
     run: RunId,
     clock: OwnersClock,
-    /// To the task that follows it. There is one entry for each tunnel that is being opened.
-    askers: mpsc::UnboundedSender<oneshot::Sender<()>>,
-    /// Cancelled once the owner has said that it is about to exit.
-    exiting: CancellationToken,
-    opener: SendRequest<Bytes>,
-    /// Ends the first stream, which would keep the trunk open.
-    _in_use: DropGuard,
+    opener: Opener,
+    _task: AbortOnDropHandle<()>,
+}
+
+enum Opener {
+    Newest(near::Opener),
+    Level8(level8::Opener),
+}
+
+/// Which end of a tunnel this is.
+enum Side {
+    Relay { _keeps_open: Arc<dyn Send + Sync> },
+    Owner(Arc<Presence>),
+}
+
+impl Side {
+    fn presence(&self) -> Option<&Presence> {
+        match self {
+            Self::Relay { .. } => None,
+            Self::Owner(presence) => Some(presence),
+        }
+    }
 }
 
 impl Trunks {
@@ -118,10 +141,16 @@ impl Trunks {
     pub async fn open(
         self: &Arc<Self>,
         owner: &Owner,
-        service: &'static str,
+        service: Service,
         name: &TenantName,
     ) -> io::Result<(Stream, (RunId, OwnersClock, Vec<LedgerTime>))> {
-        let to = (owner.host.clone(), owner.address.clone(), service);
+        let to = (
+            owner.host.clone(),
+            owner.address.clone(),
+            service,
+            self.node.machine().levels.allow(Level::NINE),
+            owner.run,
+        );
         loop {
             let slot = self.least_busy(&to);
             let is_old = slot.initialized();
@@ -134,26 +163,19 @@ impl Trunks {
                     AbortOnDropHandle::new(tokio::spawn(dial)).await??;
                 }
                 let trunk = slot.get().expect("it has been dialled");
-                let request = Request::post("https://owner/").header(TENANT_HEADER, name.as_str());
-                let mut opener = trunk.opener.clone().ready().await.map_err(broken)?;
-                let request = request.body(()).map_err(io::Error::other)?;
-                let (response, sender) = opener.send_request(request, false).map_err(broken)?;
-                let (head, receiver) = response.await.map_err(broken)?.into_parts();
-                // A beat that came ahead of that may show a freeze.
-                let (asker, followed) = oneshot::channel();
-                drop(trunk.askers.send(asker));
-                let _ = followed.await;
-                let millis =
-                    head.headers.get_all(TIME_HEADER).iter().map_while(|it| it.to_str().ok()?.parse().ok());
-                let times = millis.map(LedgerTime::from_millis).collect();
-                let end = End::near(sender, receiver, &self.shares.of(name.as_str()), slot.clone());
-                io::Result::Ok((Box::new(end) as Stream, (trunk.run, trunk.clock.clone(), times)))
+                let (share, side) =
+                    (self.shares.of(name.as_str()), Side::Relay { _keeps_open: slot.clone() });
+                let (end, times) = match &trunk.opener {
+                    Opener::Newest(opener) => opener.open(name, &share, side).await?,
+                    Opener::Level8(opener) => opener.open(name, &share, side).await?,
+                };
+                io::Result::Ok((end, (trunk.run, trunk.clock.clone(), times)))
             };
             match opened.await {
                 Ok(opened) => return Ok(opened),
                 Err(error) => {
                     self.retire(&to, &slot);
-                    // An old trunk may lead to a process that is gone, or have used up its streams' numbers.
+                    // An old trunk may lead to a process that is gone.
                     if !is_old {
                         return Err(error);
                     }
@@ -165,7 +187,7 @@ impl Trunks {
     fn least_busy(&self, to: &Destination) -> Arc<Slot> {
         let mut table = self.slots.lock();
         let slots = table.entry(to.clone()).or_default();
-        if slots.len() < MAX_TRUNKS && slots.iter().all(|slot| Arc::strong_count(slot) > BUSY_TUNNELS) {
+        if slots.len() < to.2.most_trunks && slots.iter().all(|slot| Arc::strong_count(slot) > BUSY_TUNNELS) {
             slots.push(Arc::default());
         }
         slots.iter().min_by_key(|slot| Arc::strong_count(slot)).expect("there is one").clone()
@@ -182,146 +204,52 @@ impl Trunks {
     }
 
     async fn dial(self: &Arc<Self>, to: &Destination, slot: &Arc<Slot>) -> io::Result<Trunk> {
-        let (host, address, service) = to;
-        let peer = Peer::new(Role::Enclave, host.as_str());
+        let (host, address, service, is_newest, _) = to;
+        let (peer, dialled) = (Peer::new(Role::Enclave, host.as_str()), Instant::now());
+        let service = if *is_newest { service.name } else { service.level8_name };
         let mut stream = self.node.connect(address, &peer, service).await?.into_stream();
         let mut run = RunId(Default::default());
         stream.read_exact(&mut run.0).await?;
-        let (clock, exiting) = (OwnersClock::start(), CancellationToken::new());
-        let (mut opener, mut connection) =
-            tuned!(h2::client::Builder::new()).handshake(stream).await.map_err(broken)?;
-        let probes = connection.ping_pong().expect("nobody has taken it");
-        let request = Request::post("https://owner/").body(()).map_err(io::Error::other)?;
-        let ((beats, _), unused) =
-            (opener.send_request(request, true).map_err(broken)?, CancellationToken::new());
-        let _in_use = unused.clone().drop_guard();
-        let (following, told, thaw) = (clock.clone(), exiting.clone(), self.thaw.clone());
-        let (askers, asking) = mpsc::unbounded_channel();
-        tokio::spawn(unused.run_until_cancelled_owned(async move {
-            if let Ok(beats) = beats.await {
-                following.follow(beats.into_body(), asking, &told, &thaw).await;
-            }
-        }));
-        let carrying = carry(connection, self.shares.clone());
+        let follower = Follower::new(dialled, self.thaw.clone());
+        let clock = follower.clock.clone();
+        let (opener, carrying) = if *is_newest {
+            let (opener, carrying) = near::begin(stream, follower, self.shares.clone());
+            (Opener::Newest(opener), carrying.boxed())
+        } else {
+            let (opener, carrying) = level8::begin(stream, follower, self.shares.clone()).await?;
+            (Opener::Level8(opener), carrying.boxed())
+        };
         let (trunks, to, slot) = (self.clone(), to.clone(), Arc::downgrade(slot));
-        tokio::spawn(in_crew(async move {
-            let _charge = charge_for_trunk(&trunks.shares);
+        let task = tokio::spawn(async move {
             tokio::select! {
                 biased;
-                () = carrying => {}
-                () = trunks.until_silent(probes, &to, &slot) => tracing::info!(host = %to.0, "a trunk has gone silent"),
+                Err(error) = in_crew(carrying) => if error.kind() == io::ErrorKind::TimedOut {
+                    tracing::info!(host = %to.0, "a trunk has gone silent");
+                },
+                () = trunks.retire_when_idle(&to, &slot) => {}
             }
             slot.upgrade().inspect(|slot| trunks.retire(&to, slot));
-        }));
-        Ok(Trunk { run, clock, askers, exiting, opener, _in_use })
+        });
+        Ok(Trunk { run, clock, opener, _task: AbortOnDropHandle::new(task) })
     }
 
-    /// Also retires the trunk once it has long had no tunnel.
-    async fn until_silent(&self, mut probes: PingPong, to: &Destination, slot: &Weak<Slot>) {
-        let mut idle_pauses = 0;
-        loop {
-            sleep(PROBE_EVERY).await;
-            idle_pauses = if slot.strong_count() > 1 { 0 } else { idle_pauses + 1 };
-            if idle_pauses >= IDLE_PAUSES {
-                slot.upgrade().inspect(|slot| self.retire(to, slot));
-            }
-            let (mut answer, mut pauses) = (pin!(probes.ping(Ping::opaque())), 0);
-            while timeout(PROBE_EVERY, &mut answer).await.is_err() {
-                pauses += 1;
-                if pauses == SILENT_PAUSES {
-                    return;
-                }
-            }
+    /// Never returns, since a tunnel may have been opened just then.
+    async fn retire_when_idle(&self, to: &Destination, slot: &Weak<Slot>) {
+        let mut idle_looks = 0;
+        while idle_looks < IDLE_LOOKS {
+            sleep(LOOK_EVERY).await;
+            idle_looks = if slot.strong_count() > 1 { 0 } else { idle_looks + 1 };
         }
-    }
-}
-
-/// Drives the near end of a trunk until it closes, and sets its tunnels' windows. A reply that has arrived can be dropped
-/// only with its client's connection, so a relay that is short of memory lets less arrive.
-async fn carry(mut connection: Connection<Stream>, shares: Shares) {
-    let mut window = WINDOW_BYTES;
-    // Each frame that arrives polls this, and so does each probe.
-    poll_fn(|context| {
-        while Pin::new(&mut connection).poll(context).is_pending() {
-            // In two steps, since what is on its way still comes.
-            let wanted = match shares.used_sixteenths() {
-                ..10 => WINDOW_BYTES,
-                10..13 => WINDOW_BYTES / 4,
-                13.. => NARROW_WINDOW_BYTES,
-            };
-            // It fails until the owner has confirmed the change before.
-            if wanted == window || connection.set_initial_window_size(wanted).is_err() {
-                return Poll::Pending;
-            }
-            window = wanted;
-        }
-        Poll::Ready(())
-    })
-    .await;
-}
-
-/// Serves the far end of a trunk until it closes, and passes each of its tunnels to `arrive`. Once `exiting` is
-/// ready, the relay takes as many of the last replies as it has room for.
-pub(crate) async fn serve(
-    mut stream: Stream,
-    run: RunId,
-    shares: Shares,
-    exiting: impl Future<Output = ()>,
-    times: impl Fn() -> Vec<LedgerTime>,
-    arrive: impl Fn() -> Option<mpsc::UnboundedSender<(Stream, Relayer)>>,
-) -> io::Result<()> {
-    let (_charge, presence) = (charge_for_trunk(&shares), Arc::new(Presence::new()));
-    stream.write_all(&run.0).await?;
-    stream.flush().await?;
-    let mut connection = tuned!(h2::server::Builder::new()).handshake(stream).await.map_err(broken)?;
-    let probes = connection.ping_pong().expect("nobody has taken it");
-    let Some((_, mut first)) = connection.accept().await.transpose().map_err(broken)? else {
-        return Ok(());
-    };
-    let beats = Mutex::new(first.send_response(Response::new(()), false).map_err(broken)?);
-    // It fails once the relay has no more use for the trunk.
-    let beat = |is_exiting| drop(beats.lock().send_data(clock::beat(presence.began, is_exiting), false));
-    let calling = async {
-        exiting.await;
-        beat(true);
-    };
-    let accepting = async {
-        while let Some((request, mut respond)) = connection.accept().await.transpose().map_err(broken)? {
-            let name = request.headers().get(TENANT_HEADER).and_then(|name| name.to_str().ok());
-            let share = shares.of(name.ok_or(io::ErrorKind::InvalidData)?);
-            let mut response = Response::new(());
-            for time in times() {
-                response.headers_mut().append(TIME_HEADER, time.as_millis().into());
-            }
-            // It fails if the relay has given up already.
-            let Ok(sender) = respond.send_response(response, false) else { continue };
-            let end = End::far(sender, request.into_body(), &share, presence.clone());
-            arrive().map(|arrive| arrive.send(end));
-        }
-        Ok(())
-    };
-    let probing = async {
-        tokio::join!(biased; presence.probe(probes, || beat(false)), calling);
+        slot.upgrade().inspect(|slot| self.retire(to, slot));
         std::future::pending().await
-    };
-    let ended = tokio::select! {
-        biased;
-        ended = accepting => ended,
-        never = probing => never,
-    };
-    presence.end();
-    ended
+    }
 }
 
 /// Trunks belong to no tenant, but they fill the pool like tenants. No tenant has an empty name.
-fn charge_for_trunk(shares: &Shares) -> Charge {
+fn charge_for_trunk(shares: &Shares, bytes: usize) -> Charge {
     let mut charge = shares.of("").empty_charge();
-    charge.force(TRUNK_BYTES);
+    charge.force(bytes);
     charge
-}
-
-fn broken(error: h2::Error) -> io::Error {
-    io::Error::new(io::ErrorKind::ConnectionReset, error)
 }
 
 #[cfg(test)]

@@ -13,13 +13,16 @@ use std::{
     time::Duration,
 };
 
-use h2::{Ping, PingPong};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
-use super::{PROBE_EVERY, SILENT_PAUSES, end::Inbox};
+use super::{
+    PROBE_EVERY, SILENT_PAUSES,
+    inbox::{Ending, Inbox},
+};
 
-const PAUSE: Duration = Duration::from_millis(500);
+/// From one probe to the next.
+pub(super) const PAUSE: Duration = Duration::from_millis(500);
 /// From the sending of a probe. It is over before the relay would give a silent trunk up.
 pub(crate) const VALIDITY: Duration = PROBE_EVERY.saturating_mul(SILENT_PAUSES).saturating_sub(PAUSE);
 
@@ -43,17 +46,9 @@ impl Presence {
         Self { began, state: Mutex::new(State { probed: began, absences: 0, waiting: Some(Vec::new()) }) }
     }
 
-    /// Returns when the trunk has failed.
-    pub async fn probe(&self, mut probes: PingPong, on_answer: impl Fn()) {
-        loop {
-            let sent = Instant::now();
-            if probes.ping(Ping::opaque()).await.is_err() {
-                return;
-            }
-            self.wake(sent, Some(Vec::new()));
-            on_answer();
-            sleep_until(sent + PAUSE).await;
-        }
+    /// The relay has answered the probe that was `sent` then.
+    pub fn note_answer(&self, sent: Instant) {
+        self.wake(sent, Some(Vec::new()));
     }
 
     pub fn end(&self) {
@@ -116,8 +111,13 @@ impl Relayer {
         self.absences_if_waiting().is_some()
     }
 
+    /// It is so before anything is read that the relay has sent behind that news, on any tunnel of the trunk.
+    pub fn has_given_up(&self) -> bool {
+        self.inbox.lock().ending() == Some(Ending::Broken)
+    }
+
     fn absences_if_waiting(&self) -> Option<u64> {
-        let is_given_up = self.inbox.lock().is_broken();
+        let is_given_up = self.has_given_up();
         let state = self.presence.state.lock();
         (!is_given_up && state.probed.elapsed() < VALIDITY).then_some(state.absences)
     }

@@ -6,6 +6,7 @@
 mod callers;
 mod listener;
 mod operations;
+mod points;
 mod reply;
 mod router;
 
@@ -13,6 +14,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use keelbox_api::token;
+use keelbox_archive::Location;
 use keelbox_fleet::files;
 use keelbox_node::process;
 use keelbox_seal::Power;
@@ -60,6 +62,9 @@ pub struct Serve {
     /// The certificate's private key, as PEM
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    /// The archive whose points callers list and recover: file:///folder or s3://bucket/prefix. It is only read
+    #[arg(long, value_name = "URL", env = "KEELBOX_ARCHIVE")]
+    archive: Option<Location>,
     #[command(flatten)]
     seen: SeenFile,
     #[command(flatten)]
@@ -76,7 +81,7 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<()> {
         let callers = Callers::new(access, args.via.map(), fleet.timeout)?;
         let under_way = TaskTracker::new();
         let (own, router) =
-            (callers.own.clone(), router::new(callers, args.seen, threads, under_way.clone()));
+            (callers.own.clone(), router::new(callers, args.seen, args.archive, threads, under_way.clone()));
         let (stop, listener) = (process::stop_requested()?, MACHINE.net.listen(&args.listen).await);
         let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
         say!("Serving https://{}", listener.address());

@@ -1,15 +1,19 @@
 //! Each operation's path and fields. The work is done by the same calls that the commands make.
 
 use anyhow::Result;
-use axum::{http::Method, response::Response};
+use axum::{
+    http::{Method, header::LINK},
+    response::Response,
+};
 use futures::FutureExt;
 use keelbox_admin::{Code, NewTenant, Unarchived};
 use keelbox_api::{BadRequest, fields::*, token};
-use keelbox_chain::Head;
+use keelbox_chain::{Head, LimitsChange, TenantLimits};
 use keelbox_seal::{Peer, Role};
 use serde_json::json;
 
 use super::{
+    points,
     reply::{created, done, ok},
     router::{Call, Operation},
 };
@@ -24,8 +28,11 @@ pub fn all() -> Vec<Operation> {
         Operation::new(Method::GET, "/v1/tenants/{tenant}", show),
         Operation::new(Method::DELETE, "/v1/tenants/{tenant}", delete),
         Operation::new(Method::POST, "/v1/tenants/{tenant}/clone", clone),
+        Operation::new(Method::GET, "/v1/tenants/{tenant}/points", points::list),
+        Operation::new(Method::POST, "/v1/tenants/{tenant}/recover", points::recover),
         Operation::new(Method::POST, "/v1/tenants/{tenant}/rotate-secret", rotate_secret),
         Operation::new(Method::PUT, "/v1/tenants/{tenant}/quota", set_quota),
+        Operation::new(Method::PATCH, "/v1/tenants/{tenant}/limits", set_limits),
         Operation::new(Method::POST, "/v1/tenants/{tenant}/suspend", suspend),
         Operation::new(Method::POST, "/v1/tenants/{tenant}/resume", resume),
         Operation::new(Method::GET, "/v1/tenants/{tenant}/credentials", list_credentials),
@@ -43,9 +50,16 @@ pub fn all() -> Vec<Operation> {
     ]
 }
 
-fn new_tenant(new: New, call: &Call, source: Option<Head>) -> NewTenant {
+pub fn new_tenant(new: New, call: &Call, source: Option<Head>) -> NewTenant {
     let quota_bytes = new.quota_bytes.map(|size| size.0);
-    NewTenant { name: new.name, quota_bytes, host: new.host, key: call.key.clone(), source }
+    NewTenant {
+        name: new.name,
+        quota_bytes,
+        limits: Default::default(),
+        host: new.host,
+        key: call.key.clone(),
+        source,
+    }
 }
 
 async fn fleet_status(call: Call, _: Nothing, _: Nothing) -> Result<Response> {
@@ -53,18 +67,31 @@ async fn fleet_status(call: Call, _: Nothing, _: Nothing) -> Result<Response> {
     ok(status::gather(&call.admin, call.access()).await)
 }
 
-async fn usage(call: Call, _: Nothing, _: Nothing) -> Result<Response> {
+async fn usage(call: Call, _: Nothing, Whose { tenant }: Whose) -> Result<Response> {
     let _turn = call.turn_to_survey().await?;
-    ok(call.seen().usage(&call.admin, call.access()).await?)
+    ok(call.seen().usage(&call.admin, call.access(), tenant.as_ref()).await?)
 }
 
-async fn list(call: Call, _: Nothing, Filter { host }: Filter) -> Result<Response> {
+async fn list(call: Call, _: Nothing, Filter { host, after, limit }: Filter) -> Result<Response> {
     let _turn = call.turn_to_survey().await?;
-    ok(call.admin.tenants(host.as_ref()).await?)
+    let all = call.admin.tenants(host.as_ref()).await?;
+    let rest = &all[all.partition_point(|it| Some(&it.name) <= after.as_ref())..];
+    let Some(PageSize(limit)) = limit.filter(|it| it.0 < rest.len()) else { return ok(rest) };
+    // Names need no escaping.
+    let (last, of_host) = (&rest[limit - 1].name, host.map(|it| format!("&host={it}")).unwrap_or_default());
+    let next = format!("</v1/tenants?limit={limit}&after={last}{of_host}>; rel=\"next\"");
+    let mut page = ok(&rest[..limit])?;
+    page.headers_mut().insert(LINK, next.try_into()?);
+    Ok(page)
 }
 
-async fn create(call: Call, _: Nothing, new: New) -> Result<Response> {
-    created(call.admin.create_from(None, &mut Vec::new(), &new_tenant(new, &call, None)).await?)
+async fn create(call: Call, _: Nothing, new: SignUp) -> Result<Response> {
+    let [requests_per_second, traffic_bytes_per_second, connections] =
+        [new.requests_per_second, new.traffic_bytes_per_second, new.connections]
+            .map(|it| it.map(|limit| limit.0));
+    let limits = TenantLimits { requests_per_second, traffic_bytes_per_second, connections };
+    let new = new_tenant(New { name: new.name, quota_bytes: new.quota_bytes, host: new.host }, &call, None);
+    created(call.admin.create_from(None, &mut Vec::new(), &NewTenant { limits, ..new }).await?)
 }
 
 async fn clone(call: Call, Tenant { tenant }: Tenant, new: New) -> Result<Response> {
@@ -89,6 +116,12 @@ async fn rotate_secret(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Res
 
 async fn set_quota(call: Call, Tenant { tenant }: Tenant, Quota { quota_bytes }: Quota) -> Result<Response> {
     call.admin.set_quota(&tenant, quota_bytes.0).await.map(done)
+}
+
+async fn set_limits(call: Call, Tenant { tenant }: Tenant, limits: Limits) -> Result<Response> {
+    let Limits { requests_per_second, traffic_bytes_per_second, connections } = limits;
+    let change = LimitsChange { requests_per_second, traffic_bytes_per_second, connections };
+    ok(call.admin.set_limits(&tenant, change).await?)
 }
 
 async fn suspend(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Response> {

@@ -11,6 +11,7 @@ use axum::{
 };
 use keelbox_admin::Code;
 use keelbox_api::BadRequest;
+use keelbox_archive::Fault;
 use serde::Serialize;
 
 use crate::failure;
@@ -32,7 +33,11 @@ pub fn failed(error: &anyhow::Error) -> Response {
     let code = match bad {
         Some(bad) if bad.status == StatusCode::UNAUTHORIZED => Code::Forbidden,
         Some(_) => Code::Usage,
-        None => Code::of(error),
+        None => match (Code::of(error), error.downcast_ref()) {
+            (Code::Failed, Some(Fault::Store(_))) => Code::Unavailable,
+            (Code::Failed, Some(Fault::Damage(..))) => Code::Damaged,
+            (code, _) => code,
+        },
     };
     let mut object = failure::object(code, format_args!("{error:#}"));
     bad.inspect(|bad| object["error"]["field"] = bad.field.clone().into());

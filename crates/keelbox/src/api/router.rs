@@ -12,6 +12,7 @@ use axum::{
 };
 use keelbox_admin::{Admin, Code, IdempotencyKey, for_caller};
 use keelbox_api::{BadRequest, fields::Fields, input};
+use keelbox_archive::Location;
 use keelbox_fleet::Access;
 use serde::de::DeserializeOwned;
 use tokio::{
@@ -32,10 +33,14 @@ const DOCUMENT: &str = include_str!("../../../../docs/openapi.yaml");
 const MAX_OPERATIONS: usize = 1024;
 /// Operations that hold a line for every tenant of the fleet in memory: how many run at once, and how many run or wait.
 const MAX_SURVEYS: (usize, usize) = (2, 64);
+/// Operations that read the archive. One more gets 503, so that a silent archive leaves room for all others.
+const MAX_ARCHIVE_READERS: usize = 64;
 
 pub struct Service {
     callers: Callers,
     seen: SeenFile,
+    archive: Option<Location>,
+    archive_readers: Semaphore,
     /// An operation's future cannot change threads. There it can outlast its connection, to finish a change that it has begun.
     workers: LocalPoolHandle,
     operations: Arc<Semaphore>,
@@ -58,6 +63,13 @@ impl Call {
 
     pub fn seen(&self) -> &SeenFile {
         &self.service.seen
+    }
+
+    /// With a place among its readers.
+    pub fn archive(&self) -> Result<(&Location, SemaphorePermit<'_>)> {
+        let lack = "this process has no archive; start `keelbox api serve` with --archive";
+        let location = self.service.archive.as_ref().context(Code::Refused.saying(lack))?;
+        Ok((location, self.service.archive_readers.try_acquire().ok().context(too_busy())?))
     }
 
     /// Waits for a turn to look at the whole fleet.
@@ -137,7 +149,7 @@ where
         }
         let error = outcome.as_ref().err().map(|error| format!("{error:#}"));
         let response = outcome.unwrap_or_else(|error| reply::failed(&error));
-        let (caller, method, path) = (credential.peer.name, parts.method.as_str(), parts.uri.path());
+        let (caller, method, path) = (credential.peer.name.clone(), parts.method.as_str(), parts.uri.path());
         let (status, millis) = (response.status().as_u16(), began.elapsed().as_millis() as u64);
         tracing::info!(caller, method, path, status, millis, error, "a request was answered");
         response
@@ -145,13 +157,21 @@ where
     Ok(service.workers.spawn_pinned(operation).await?)
 }
 
-pub fn new(callers: Callers, seen: SeenFile, threads: usize, under_way: TaskTracker) -> Router {
+pub fn new(
+    callers: Callers,
+    seen: SeenFile,
+    archive: Option<Location>,
+    threads: usize,
+    under_way: TaskTracker,
+) -> Router {
     let refuse = |field, cause, status| {
         move || async move { reply::failed(&BadRequest::about(field, cause).with(status).into()) }
     };
     let service = Service {
         callers,
         seen,
+        archive,
+        archive_readers: Semaphore::new(MAX_ARCHIVE_READERS),
         under_way,
         workers: LocalPoolHandle::new(threads),
         operations: Arc::new(Semaphore::new(MAX_OPERATIONS)),

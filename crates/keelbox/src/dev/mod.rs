@@ -1,5 +1,6 @@
 //! `keelbox dev`: a whole fleet of real processes on this machine.
 
+mod child;
 mod children;
 pub mod delays;
 
@@ -109,7 +110,6 @@ async fn keep_running(
         let flags = [flags(args, fleet, Kind::Host), delays.flags(number)].concat();
         children.start(fleet, Kind::Host, host, &flags)?;
     }
-    let (ledger, hosts) = (children.processes(Kind::Replica), children.processes(Kind::Host));
     let (ca, admin_config) = (fleet.folder.ca(), fleet.folder.admin_config());
     let access = Access::read(&admin_config)?;
     let start = async {
@@ -123,12 +123,19 @@ async fn keep_running(
         tenants = start => tenants?,
         death = children.next_failure() => bail!("{death}"),
     };
-    let cluster = Cluster { ca, admin_config, ledger, hosts, tenants };
-    cluster.write(&fleet.folder.path().join("cluster.json"))?;
+    let (ledger, hosts) = (children.processes(Kind::Replica), children.processes(Kind::Host));
+    let (mut cluster, file) =
+        (Cluster { ca, admin_config, ledger, hosts, tenants }, fleet.folder.path().join("cluster.json"));
+    cluster.write(&file)?;
     announce(&cluster, began.elapsed());
     loop {
-        let (death, _) = children.next_death().await;
-        say!("{death}");
+        let (change, _) = children.next_change().await;
+        let hosts = children.processes(Kind::Host);
+        if !hosts.iter().map(|it| it.pid).eq(cluster.hosts.iter().map(|it| it.pid)) {
+            cluster.hosts = hosts;
+            cluster.write(&file).unwrap_or_else(|error| say!("warning: {error:#}"));
+        }
+        say!("{change}");
     }
 }
 

@@ -297,28 +297,43 @@ pub async fn uphold_revocations(admin: &Admin, archive: &Archive) -> Result<Vec<
     Ok(damage.into_iter().map(|fault| anyhow::Error::new(fault).context(advice)).collect())
 }
 
+/// Takes what the caller should know, though it is no failure.
+pub type Warn<'a> = &'a (dyn Fn(String) + Sync);
+pub const ON_STDERR: Warn = &|warning| eprintln!("{warning}");
+
 /// What the ledger knows of an archive that is to be recovered from. It waits for these `groups`.
-pub async fn reported(admin: &Admin, archive: &Archive, groups: &[usize]) -> Result<Reported> {
+pub async fn reported(
+    admin: &Admin,
+    archive: &Archive,
+    groups: &[usize],
+    warn: Warn<'_>,
+) -> Result<Reported> {
     let reported = archive.reported_to(admin, groups).await?;
-    say_if_unknown(&reported, archive);
+    say_if_unknown(&reported, archive, warn);
     Ok(reported)
 }
 
-fn say_if_unknown(reported: &Reported, archive: &Archive) {
+fn say_if_unknown(reported: &Reported, archive: &Archive, warn: Warn) {
     if !reported.can_judge(archive) {
-        eprintln!(
-            "This fleet has no record of the archive, and so cannot tell whether it is an old copy. Check its points' times."
+        warn(
+            "This fleet has no record of the archive, and so cannot tell whether it is an old copy. Check its points' times.".into()
         );
     }
 }
 
 /// With a time, the operator has said which point will do, and is only told of a shard that is not current.
-pub fn require_current(reported: &Reported, shard: &Shard, name: &TenantName, at: Option<u64>) -> Result<()> {
+pub fn require_current(
+    reported: &Reported,
+    shard: &Shard,
+    name: &TenantName,
+    at: Option<u64>,
+    warn: Warn,
+) -> Result<()> {
     match reported.require_current(shard) {
         Err(_) if at.is_some() => {
-            eprintln!(
+            warn(format!(
                 "The archive is retired, an old copy or has been put back, so {name} may have had later points."
-            );
+            ));
             Ok(())
         }
         outcome => outcome,
@@ -335,19 +350,28 @@ pub async fn find(shard: &Shard, location: &Location, name: &TenantName) -> Resu
     Ok(found)
 }
 
-fn list_points(found: &Found, format: &Format) -> Result<()> {
+fn authentic_points(found: &Found) -> Result<Vec<&Point>> {
     let points = found.points();
     points
         .iter()
         .try_for_each(|point| point.verify())
         .context(Code::Damaged.saying("a point is not authentic"))?;
+    Ok(points)
+}
+
+pub fn points_as_json(found: &Found) -> Result<Vec<serde_json::Value>> {
+    let entry = |it: &Point| {
+        json!({"time": moment::show(it.time), "until": moment::show(it.until), "id": it.head.tenant(),
+        "version": it.version.number, "bytes": it.bytes()})
+    };
+    Ok(authentic_points(found)?.into_iter().map(entry).collect())
+}
+
+fn list_points(found: &Found, format: &Format) -> Result<()> {
     if format.json {
-        let entry = |it: &&Point| {
-            json!({"time": moment::show(it.time), "until": moment::show(it.until), "id": it.head.tenant(),
-            "version": it.version.number, "bytes": it.bytes()})
-        };
-        return output::json(&Vec::from_iter(points.iter().map(entry)));
+        return output::json(&points_as_json(found)?);
     }
+    let points = authentic_points(found)?;
     let row = |it: &&Point| {
         [moment::show(it.time), it.version.number.to_string(), size(it.bytes()), it.head.tenant().to_string()]
     };
@@ -410,7 +434,7 @@ async fn ask_if_named(fleet: &Fleet, archive: &Archive) -> Option<(Admin, Report
 async fn verify(fleet: &Fleet, source: &Source, name: Option<&TenantName>) -> Result<()> {
     let (archive, location) = (source.open(fleet).await?, &source.from);
     let reported = ask_if_named(fleet, &archive).await.map(|(_, reported)| reported);
-    let reported = reported.inspect(|it| say_if_unknown(it, &archive)).unwrap_or_default();
+    let reported = reported.inspect(|it| say_if_unknown(it, &archive, ON_STDERR)).unwrap_or_default();
     let shards = name.map(|name| archive.shard_of(name)).map_or(0..archive.shards(), |it| it..it + 1);
     let (bar, mut verified, mut unread) =
         (progress("verifying", Progress::Items(shards.len())), Verified::default(), 0);

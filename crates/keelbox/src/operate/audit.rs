@@ -169,6 +169,8 @@ fn describe_order(Ordered { slot, by, change }: &Ordered) {
         Change::Restore => "ordered the restore".into(),
         Change::Reinstate => "ordered the reinstatement".into(),
         Change::RotateSecret => "rotated the secret".into(),
+        Change::Rekey => "changed the key".into(),
+        Change::SetLimits(limits) => format!("set the limits to {}", super::limits::describe(limits)),
         Change::SetQuota { bytes } => format!("set the quota to {}", super::size(*bytes)),
         Change::Suspend => "suspended the tenant".into(),
         Change::Resume => "resumed the tenant".into(),

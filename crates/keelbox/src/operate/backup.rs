@@ -61,6 +61,14 @@ pub struct Verify {
 }
 
 pub async fn open(path: &Path) -> Result<Backup> {
+    let is_url = !path.exists() && path.to_string_lossy().contains("://");
+    ensure!(
+        !is_url && !path.is_dir(),
+        Code::Usage.saying(format!(
+            "{} is no backup's file; if it is an archive, use `keelbox tenant recover` or `keelbox archive verify`",
+            path.display()
+        ))
+    );
     let file =
         tokio::fs::File::open(path).await.with_context(|| format!("cannot read {}", path.display()))?;
     Backup::open(Box::new(file))

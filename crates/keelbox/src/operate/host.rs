@@ -20,7 +20,7 @@ pub enum Command {
     /// Let a drained host take tenants again
     #[command(after_help = "Example:\n  keelbox --config admin.toml host resume host-2")]
     Resume { name: HostName },
-    /// Shut a retired or stolen host out for good; it does not take back the keys that the host had
+    /// Shut a retired or stolen host out for good, and have the keys of the tenants that it has held changed
     #[command(after_help = "Example:\n  keelbox --config admin.toml host revoke host-2 --yes")]
     Revoke {
         name: HostName,
@@ -78,8 +78,9 @@ pub async fn run(admin: &Admin, access: &Access, command: Command) -> Result<()>
             admin.revoke(&name, retired, force, show).await?;
             drop(bar);
             say!(
-                "The host {name} is revoked. Its bundle still holds the fleet's key: destroy it, and its platform key."
+                "The host {name} is revoked. Its bundle still opens what it has held: destroy it, and its platform key."
             );
+            super::rekey::after_revocation(admin, &name).await;
         }
     }
     Ok(())

@@ -1,7 +1,7 @@
 //! The commands that act on a running fleet.
 
 pub mod admin;
-mod archive;
+pub mod archive;
 mod attempts;
 mod audit;
 mod backup;
@@ -11,11 +11,13 @@ mod credential;
 mod host;
 pub mod ledger;
 mod leftovers;
-mod moment;
+mod limits;
+pub mod moment;
 pub mod recover;
 mod recover_all;
 mod recovered;
 mod reinstate;
+mod rekey;
 pub mod status;
 mod tenant;
 mod top;
@@ -120,8 +122,11 @@ fn block_on(threads: usize, command: impl Future<Output = Result<ExitCode>>) -> 
     .map_err(|error| DOUBTS.lock().iter().find_map(Doubt::error).unwrap_or(error))
 }
 
+/// For a command, which may use the recovery key. A server must not.
 pub fn connect(access: &Access, patience: Duration) -> Result<Admin> {
+    let beside = access.clone();
     connect_as(&access.credential, access, BTreeMap::new(), patience)
+        .map(|admin| admin.with_recovery_key(move || keelbox_fleet::FleetFolder::recovery_key(&beside)))
         .inspect(|admin| DOUBTS.lock().push(admin.doubt()))
 }
 
@@ -167,7 +172,7 @@ pub enum Command {
     /// Issue, list and revoke administrators' credentials
     #[command(subcommand)]
     Admin(admin::Command),
-    /// Say whether a host or a replica can be stopped now, or wait until it can
+    /// Say whether a host, a replica or a zone can be stopped now, or wait until it can
     CanStop(upgrade::CanStop),
     /// Finish an upgrade that was made one node at a time
     #[command(subcommand)]

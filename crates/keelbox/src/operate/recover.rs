@@ -100,37 +100,65 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, id, new }: &Recove
             .make(admin, None, &head, None, || backup::open(path).map(|it| it.map(Contents::from)).boxed())
             .await;
     }
-    let archive = Archive::open(from, admin.patience()).await?;
-    let reported = archive::reported(admin, &archive, &[admin.ledger_group_of(name)]).await?;
-    let shard = archive.shard(archive.shard_of(name)).await?;
-    // A tenant that has the new name is an earlier run's, or else this run fails.
-    let last = admin.any_head(name).await?.filter(|last| last.is_deleted() || new.name != *name);
-    let namesakes = shard.namesakes(name, last.as_ref().map(Head::tenant));
-    let meant = id.or(namesakes.last());
-    let tombstone = last.as_ref().filter(|it| it.is_deleted() && Some(it.tenant()) == meant);
-    // A tombstone shows what a point lacks, whatever has happened to the archive.
-    if tombstone.is_none() {
-        archive::require_current(&reported, &shard, name, *at)?;
+    let wanted = Wanted { name, from, at: *at, id: *id, new: &new.name };
+    let (found, point) = wanted.find(admin, archive::ON_STDERR).await?;
+    new.make(admin, None, &point.head, Some(point.time), || {
+        std::future::ready(found.contents(&point)).boxed()
+    })
+    .await
+}
+
+/// Which point of an archive a recovery asks for.
+pub struct Wanted<'a> {
+    pub name: &'a TenantName,
+    pub from: &'a Location,
+    pub at: Option<u64>,
+    pub id: Option<TenantId>,
+    /// The name of the tenant that is to be made.
+    pub new: &'a TenantName,
+}
+
+impl Wanted<'_> {
+    /// It also has this fleet uphold the archive's revocations, which must come before any tenant is made.
+    pub async fn find(self, admin: &Admin, warn: archive::Warn<'_>) -> Result<(Found, Point)> {
+        let Self { name, from, at, id, new } = self;
+        let archive = Archive::open(from, admin.patience()).await?;
+        let reported = archive::reported(admin, &archive, &[admin.ledger_group_of(name)], warn).await?;
+        let shard = archive.shard(archive.shard_of(name)).await?;
+        // A tenant that has the new name is an earlier run's, or else this run fails.
+        let last = admin.any_head(name).await?.filter(|last| last.is_deleted() || new != name);
+        let namesakes = shard.namesakes(name, last.as_ref().map(Head::tenant));
+        let meant = id.or(namesakes.last());
+        let tombstone = last.as_ref().filter(|it| it.is_deleted() && Some(it.tenant()) == meant);
+        // A tombstone shows what a point lacks, whatever has happened to the archive.
+        if tombstone.is_none() {
+            archive::require_current(&reported, &shard, name, at, warn)?;
+        }
+        let found = archive::find(&shard, from, name).await?.only(meant.as_slice());
+        match id {
+            Some(id) => ensure!(
+                !found.points().is_empty(),
+                Code::NoSuchTenant
+                    .saying(format!("{from} has no point of a tenant named {name} with the id {id}"))
+            ),
+            None => {
+                ensure!(found.choose(at).is_some() || !namesakes.are_several(), namesakes.lack_of_a_point())
+            }
+        }
+        let point = choose(&found, name, at)?;
+        if let (None, Some(last)) = (at, &last) {
+            require_last_writes(admin, point, last).await?;
+        }
+        archive::uphold_revocations(admin, &archive).await?.iter().for_each(|it| warn(format!("{it:#}")));
+        if id.is_none() && namesakes.are_several() {
+            warn(format!(
+                "Several tenants have been named {name}, and this is the last, {}.",
+                point.head.tenant()
+            ));
+        }
+        let point = point.clone();
+        Ok((found, point))
     }
-    let found = archive::find(&shard, from, name).await?.only(meant.as_slice());
-    match id {
-        Some(id) => ensure!(
-            !found.points().is_empty(),
-            Code::NoSuchTenant
-                .saying(format!("{from} has no point of a tenant named {name} with the id {id}"))
-        ),
-        None => ensure!(found.choose(*at).is_some() || !namesakes.are_several(), namesakes.lack_of_a_point()),
-    }
-    let point = choose(&found, name, *at)?;
-    if let (None, Some(last)) = (at, &last) {
-        require_last_writes(admin, point, last).await?;
-    }
-    output::complain(&archive::uphold_revocations(admin, &archive).await?);
-    if id.is_none() && namesakes.are_several() {
-        eprintln!("Several tenants have been named {name}, and this is the last, {}.", point.head.tenant());
-    }
-    new.make(admin, None, &point.head, Some(point.time), || std::future::ready(found.contents(point)).boxed())
-        .await
 }
 
 /// Fails if the tenant of `point` has been deleted, unless the `last` head of its name shows that the point has all its writes.
@@ -188,7 +216,14 @@ impl New {
     ) -> Result<()> {
         output::require_open()?;
         let (name, host, quota_bytes) = (&self.name, self.host.clone(), self.quota);
-        let new = NewTenant { name: name.clone(), quota_bytes, host, key, source: Some(source.clone()) };
+        let new = NewTenant {
+            name: name.clone(),
+            quota_bytes,
+            limits: Default::default(),
+            host,
+            key,
+            source: Some(source.clone()),
+        };
         let bar = progress(format!("making {name}"), Progress::Bytes(0));
         let supply = move || {
             let (opening, bar) = (open(), bar.clone());

@@ -80,7 +80,7 @@ enum Successor {
 pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     let archive = Archive::open(&args.archive.from, admin.patience()).await?;
     let mut failures = archive::uphold_revocations(admin, &archive).await?;
-    let reported = archive::reported(admin, &archive, &admin.ledger_groups()).await?;
+    let reported = archive::reported(admin, &archive, &admin.ledger_groups(), archive::ON_STDERR).await?;
     let shards = archive::read_shards(&archive).await;
     let heads = BTreeMap::from_iter(
         admin.heads().await?.into_iter().map(|head| (head.descriptor().name.clone(), head)),
@@ -216,7 +216,7 @@ impl Recovery<'_> {
     async fn find_and_note(&self, jobs: &[(Lost, Successor)]) -> Vec<Result<Found>> {
         let find = async |(Lost { name, ids, .. }, _): &(Lost, Successor)| {
             let shard = self.shards[self.archive.shard_of(name) as usize].as_ref().map_err(Fault::clone)?;
-            archive::require_current(&self.reported, shard, name, self.args.at)?;
+            archive::require_current(&self.reported, shard, name, self.args.at, archive::ON_STDERR)?;
             let found = shard.find(name).await?;
             let (made_from_earlier, found) = (recoveries(&found), found.only(ids));
             if let Some(id) = found.choose(self.args.at).map(|point| point.head.tenant()) {

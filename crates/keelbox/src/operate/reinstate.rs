@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use keelbox_admin::{
     Admin,
-    rewind::{Dispute, Keep, Kept, Obstacle, Rewind, TailKind},
+    rewind::{Dispute, Keep, Kept, Obstacle, Rewind, TailKind, cannot_recall},
     survey::TenantStatus,
 };
 use keelbox_chain::{HostName, Rotation, TenantName, Withdrawals};
@@ -67,6 +67,7 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
         .silent_hosts
         .iter()
         .for_each(|host| say!("{host} does not answer, and may have seen newer heads."));
+    rewind.forgetful_hosts.iter().for_each(|host| say!("{}.", cannot_recall(host)));
     let unheard = unheard(admin, args, &rewind).await?;
     let keep = args.keep.clone().unwrap_or_default();
     if rewind.names.is_empty() {
@@ -139,7 +140,7 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
     conclude(admin, args, &rewind, &plan, undecided, &unheard).await
 }
 
-/// The silent hosts that may know of a loss which no other has reported, but for those that the operator goes on without.
+/// The hosts that may know of a loss which no other has reported, but for those that the operator goes on without.
 async fn unheard<'a>(admin: &Admin, args: &Args, rewind: &'a Rewind) -> Result<Vec<&'a HostName>> {
     let mut holders = BTreeSet::new();
     for name in args.names.iter().filter(|name| rewind.names.iter().all(|it| it.name != **name)) {
@@ -148,7 +149,12 @@ async fn unheard<'a>(admin: &Admin, args: &Args, rewind: &'a Rewind) -> Result<V
         holders.extend(head.descriptor().holders().cloned());
     }
     let matters = |host: &&HostName| args.names.is_empty() || holders.contains(*host);
-    Ok(rewind.silent_hosts.iter().filter(|host| !args.without.contains(host)).filter(matters).collect())
+    Ok(rewind
+        .silent_hosts
+        .union(&rewind.forgetful_hosts)
+        .filter(|host| !args.without.contains(host))
+        .filter(matters)
+        .collect())
 }
 
 /// Waits for the tenants that were reinstated, and for any other that is refused or has yet to boot after a forcing, as an earlier run may have left it.
@@ -176,7 +182,11 @@ async fn conclude(
     }
     match undecided + unserved.len() {
         0 if unheard.is_empty() => return Ok(ExitCode::SUCCESS),
-        0 => say!("Start {} and run this again, or give --without.", list(unheard.iter().copied())),
+        0 => {
+            let are_down = unheard.iter().all(|host| rewind.silent_hosts.contains(*host));
+            let step = if are_down { "Start" } else { "Mend" };
+            say!("{step} {} and run this again, or give --without.", list(unheard.iter().copied()))
+        }
         refused => say!("Still refused: {refused}."),
     }
     Ok(UNDECIDED.into())
@@ -239,6 +249,9 @@ fn advice(name: &TenantName, dispute: &Dispute, obstacle: &Obstacle) -> String {
                 "{} cannot read blocks that may have later commits. Try again, or give --without",
                 list(hosts)
             )
+        }
+        Obstacle::Forgetful(hosts) => {
+            format!("mend {}, whose `heads.unread` may have newer heads, or give --without", list(hosts))
         }
         Obstacle::Forked => {
             format!("no head is proved to have all that the others have, so choose with {choose}")

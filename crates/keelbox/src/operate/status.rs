@@ -189,15 +189,22 @@ fn lacks_copies(tenant: &TenantStatus) -> bool {
 
 pub fn table(tenants: &[TenantStatus]) -> String {
     let row = |tenant: &TenantStatus| {
-        let TenantStatus { name, host, state, generation, anchor, copies, wanted_copies, reason } = tenant;
-        let copies = format!("{copies}/{wanted_copies}");
-        let cells: [&dyn ToString; 7] = [name, host, state, generation, anchor, &copies, reason];
+        let TenantStatus {
+            name, host, state, generation, anchor, copies, wanted_copies, limits, reason, ..
+        } = tenant;
+        let (copies, limits) = (format!("{copies}/{wanted_copies}"), super::limits::describe(limits));
+        let cells: [&dyn ToString; 8] = [name, host, state, generation, anchor, &copies, &limits, reason];
         cells.map(ToString::to_string)
     };
-    output::table(
-        ["TENANT", "HOST", "STATE", "GENERATION", "ANCHOR", "COPIES", "REASON"],
-        tenants.iter().map(row),
-    )
+    let heads = ["TENANT", "HOST", "STATE", "GENERATION", "ANCHOR", "COPIES", "LIMITS", "REASON"];
+    if tenants.iter().any(|it| !it.limits.is_empty()) {
+        return output::table(heads, tenants.iter().map(row));
+    }
+    output::table(without_limits(heads), tenants.iter().map(row).map(without_limits))
+}
+
+fn without_limits<T>([a, b, c, d, e, f, _, reason]: [T; 8]) -> [T; 7] {
+    [a, b, c, d, e, f, reason]
 }
 
 fn summary(survey: &Survey) -> String {

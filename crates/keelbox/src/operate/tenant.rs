@@ -7,12 +7,13 @@ use keelbox_admin::{
     Admin, Code, Created, DEFAULT_QUOTA_BYTES, IdempotencyKey, NewTenant, Unarchived,
     diagnosis::{Diagnosis, Holder},
 };
-use keelbox_chain::{HostName, TenantName};
+use keelbox_chain::{HostName, LimitsChange, TenantLimits, TenantName};
 use keelbox_fleet::{Access, Cluster, FleetFolder, Node, files};
 use keelbox_seal::Power;
 
 use super::{
-    Fleet, attempts::Attempts, backup, bulk, credential, leftovers, parse_size, recover, size, status,
+    Fleet, attempts::Attempts, backup, bulk, credential, leftovers, limits, parse_size, recover, rekey, size,
+    status,
 };
 use crate::output::{self, Progress, progress, say};
 
@@ -34,6 +35,8 @@ pub enum Command {
         /// The most that its keys and values may add up to [default: 16GiB]
         #[arg(long, value_name = "SIZE", value_parser = parse_size)]
         quota: Option<u64>,
+        #[command(flatten)]
+        limits: limits::Flags,
         /// The host that will own it [default: a lightly loaded one]
         #[arg(long)]
         host: Option<HostName>,
@@ -90,6 +93,8 @@ pub enum Command {
         #[command(flatten)]
         format: Format,
     },
+    /// Give a tenant a new key, which only the hosts that hold it now have; it is served meanwhile
+    Rekey(rekey::Rekey),
     /// Add, revoke or list a tenant's further secrets, which may be read-only
     #[command(subcommand)]
     Credential(credential::Command),
@@ -105,6 +110,17 @@ pub enum Command {
         name: TenantName,
         #[arg(value_parser = parse_size)]
         size: u64,
+    },
+    /// Limit a tenant's requests, traffic or connections; a limit that is not named stays as it is
+    #[command(
+        after_help = "Example:\n  keelbox --config admin.toml tenant set-limits acme --requests 1000 --traffic 10MiB --connections none"
+    )]
+    SetLimits {
+        name: TenantName,
+        #[command(flatten)]
+        limits: limits::Flags,
+        #[command(flatten)]
+        format: Format,
     },
     /// Move a tenant to another host, while it is served
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant move acme --to host-2")]
@@ -161,6 +177,7 @@ impl Command {
             }
             Self::Create { force: false, .. }
             | Self::SetQuota { .. }
+            | Self::SetLimits { .. }
             | Self::Suspend { .. }
             | Self::Resume { .. } => Power::Provision,
             _ => Power::Operate,
@@ -178,10 +195,11 @@ pub struct Format {
 pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
     let (admin, access) = fleet.with_power(command.power())?;
     match command {
-        Command::Create { name, quota, host, idempotency_key: key, attempts, force, format } => {
+        Command::Create { name, quota, limits, host, idempotency_key: key, attempts, force, format } => {
             output::require_open()?;
             let admin = admin.taking_lost_names(force);
-            let new = NewTenant { name, quota_bytes: quota, host, key, source: None };
+            let limits = limits.change().applied_to(TenantLimits::default());
+            let new = NewTenant { name, quota_bytes: quota, limits, host, key, source: None };
             let creation = async {
                 match attempts {
                     Some(path) => admin.create_from(None, &mut Attempts::open(path, &new.name)?, &new).await,
@@ -208,6 +226,7 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
             output::require_open()?;
             hand_over(&waiting("anchoring a new secret", admin.rotate_secret(&name)).await?.into(), &format)?;
         }
+        Command::Rekey(args) => rekey::run(&admin, args).await?,
         Command::Credential(command) => credential::run(&admin, command).await?,
         Command::Suspend { name } => {
             waiting(format!("suspending {name}"), admin.suspend_tenant(&name)).await?;
@@ -220,6 +239,16 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         Command::SetQuota { name, size: bytes } => {
             waiting("anchoring the quota", admin.set_quota(&name, bytes)).await?;
             say!("The quota of {name} is {}.", size(bytes));
+        }
+        Command::SetLimits { name, limits, format } => {
+            ensure!(
+                limits.change() != LimitsChange::default(),
+                Code::Usage.saying("give one or more of --requests, --traffic and --connections")
+            );
+            match waiting("anchoring the limits", admin.set_limits(&name, limits.change())).await? {
+                limits if format.json => output::json(&limits)?,
+                limits => say!("The limits of {name} are: {}.", limits::describe(&limits)),
+            }
         }
         Command::Move { name, to } => {
             waiting(format!("moving {name} to {to}"), admin.move_tenant(&name, &to)).await?;
@@ -320,7 +349,8 @@ fn show(diagnosis: &Diagnosis) {
     say!("\nchain       generation {}, slot {}, version {version}", status.generation, status.anchor);
     say!("id          {id}\npublic key  {public_key}");
     say!("quota       {}\nused        {}", size(diagnosis.quota_bytes), known(diagnosis.used_bytes));
-    say!("on disk     {}\n", known(diagnosis.disk_bytes));
+    say!("on disk     {}", known(diagnosis.disk_bytes));
+    say!("limits      {}\n", limits::describe(&status.limits));
     let row = |copy: &Holder| {
         let found = copy.found_version.map_or("-".to_owned(), |version| version.to_string());
         let cells: [&dyn ToString; 6] =

@@ -1,5 +1,7 @@
 //! `keelbox top`: every host's metrics, as rates and waits over the last moment.
 
+mod clients;
+
 use std::{
     collections::BTreeMap,
     num::NonZeroUsize,
@@ -29,7 +31,7 @@ Examples:
   keelbox --config admin.toml top --frames 1 --interval 10s
 
 QUEUE, SYNC and PUBLISH are the mean waits of a commit, in milliseconds. Hosts in trouble come first,
-then the busiest.")]
+then the busiest. P50 and P99 are upper bounds on the waits of all hosts' clients.")]
 pub struct Args {
     /// The time between two frames
     #[arg(long, value_name = "TIME", default_value = "1s", value_parser = keelbox_node::parse_time)]
@@ -48,6 +50,18 @@ struct Scrape {
 impl Scrape {
     fn get(&self, name: &str) -> f64 {
         self.samples.get(name).copied().unwrap_or_default()
+    }
+
+    /// A counter that fell belongs to a restarted process.
+    fn rate(&self, before: &Self, name: &str) -> f64 {
+        ((self.get(name) - before.get(name)) / (self.at - before.at).as_secs_f64()).max(0.0)
+    }
+
+    /// The names that begin with `start`, each with the label's value that follows.
+    fn series<'a>(&'a self, start: &str) -> impl Iterator<Item = (&'a str, &'a str)> {
+        self.samples
+            .keys()
+            .filter_map(move |name| Some((&**name, name.strip_prefix(start)?.split_once('"')?.0)))
     }
 
     fn tenants_in_trouble(&self) -> f64 {
@@ -95,9 +109,16 @@ async fn scrape(tls: &TlsConnector, host: &Node) -> Result<Scrape> {
     let body = Limited::new(response.into_body(), MAX_METRICS_BYTES).collect().await;
     let body = body.map_err(anyhow::Error::from_boxed)?.to_bytes();
     let sample = |line: &str| {
-        let (name, value) =
-            line.strip_prefix("keelbox_").filter(|it| !it.contains("_bucket{"))?.rsplit_once(' ')?;
-        Some((name.to_owned(), value.parse().ok()?))
+        let (name, value) = line.strip_prefix("keelbox_")?.rsplit_once(' ')?;
+        // A bucket's bound comes last here, like any label that `top` goes by.
+        let name = match name
+            .split_once("{le=")
+            .and_then(|(name, labels)| Some((name, labels.split_once(',')?)))
+        {
+            Some((name, (bound, others))) => format!("{name}{{{},le={bound}}}", others.trim_end_matches('}')),
+            None => name.to_owned(),
+        };
+        Some((name, value.parse().ok()?))
     };
     Ok(Scrape { at: Instant::now(), samples: str::from_utf8(&body)?.lines().filter_map(sample).collect() })
 }
@@ -113,12 +134,7 @@ fn frame(hosts: &[Node], before: &[Option<Scrape>], now: &[Option<Scrape>], unli
             rows.push(((f64::MAX, 0.0), cells));
             continue;
         };
-        // A counter that fell belongs to a restarted process.
-        let rate = |name: &str| {
-            let rate =
-                |before: &Scrape| (now.get(name) - before.get(name)) / (now.at - before.at).as_secs_f64();
-            before.as_ref().map_or(0.0, rate).max(0.0)
-        };
+        let rate = |name: &str| before.as_ref().map_or(0.0, |before| now.rate(before, name));
         let wait = |stage: &str| match rate(&format!("wait_{stage}_seconds_count")) {
             0.0 => "-".to_owned(),
             commits => format!("{:.2}", 1000.0 * rate(&format!("wait_{stage}_seconds_sum")) / commits),
@@ -157,5 +173,9 @@ fn frame(hosts: &[Node], before: &[Option<Scrape>], now: &[Option<Scrape>], unli
     ];
     let (up, table) =
         (now.iter().flatten().count(), output::table(header, rows.into_iter().map(|row| row.1)));
-    format!("Hosts    {up} of {} up, taking {total_writes:.0} writes/s{unlisted}\n\n{table}", hosts.len())
+    format!(
+        "Hosts    {up} of {} up, taking {total_writes:.0} writes/s{unlisted}\n{}\n\n{table}",
+        hosts.len(),
+        clients::lines(before, now)
+    )
 }

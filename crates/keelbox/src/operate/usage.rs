@@ -2,11 +2,12 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use keelbox_admin::{
-    Admin,
+    Admin, Code,
     usage::{Seen, TenantUsage, Usage},
 };
+use keelbox_chain::TenantName;
 use keelbox_fleet::{Access, files};
 use keelbox_seal::Power;
 
@@ -30,6 +31,8 @@ Requests and bytes are totals since each tenant was created: bill the difference
 Go by ids, since a name that has been used again has a row for each of its tenants.
 Exit status: 3 if a host did not answer, so that its newest counts are missing.")]
 pub struct Args {
+    /// Only the tenants that have had this name
+    name: Option<TenantName>,
     #[command(flatten)]
     seen: SeenFile,
     #[command(flatten)]
@@ -44,7 +47,7 @@ pub struct SeenFile {
 }
 
 impl SeenFile {
-    pub async fn usage(&self, admin: &Admin, access: &Access) -> Result<Usage> {
+    pub async fn usage(&self, admin: &Admin, access: &Access, only: Option<&TenantName>) -> Result<Usage> {
         let path = self.seen.clone().unwrap_or_else(|| access.folder().join("usage-seen"));
         let reading = admin.usage().await?;
         let update = move || {
@@ -60,16 +63,22 @@ impl SeenFile {
                 Ok(usage)
             })
         };
-        MACHINE
-            .blocking(update)
-            .await
-            .context("cannot keep the counts; name another place with --seen FILE")?
+        let updated = MACHINE.blocking(update).await;
+        let mut usage = updated.context("cannot keep the counts; name another place with --seen FILE")??;
+        if let Some(name) = only {
+            usage.tenants.retain(|it| it.name == *name);
+            ensure!(
+                !usage.tenants.is_empty(),
+                Code::NoSuchTenant.saying(format!("there is no tenant named {name}"))
+            );
+        }
+        Ok(usage)
     }
 }
 
 pub async fn run(fleet: &Fleet, args: &Args) -> Result<ExitCode> {
     let (admin, access) = fleet.with_power(Power::Look)?;
-    let usage = args.seen.usage(&admin, &access).await?;
+    let usage = args.seen.usage(&admin, &access, args.name.as_ref()).await?;
     let row = |TenantUsage { name, id, deleted, quota_bytes, stored_bytes, traffic }: &TenantUsage| {
         let stored =
             if *deleted { "deleted".to_owned() } else { stored_bytes.map_or("unknown".to_owned(), size) };

@@ -34,7 +34,7 @@ Examples:
   keelbox records import --from redis://old.example.com:6379 --address host-0.example.com:6379 --ca ca.pem --tenant acme
   keelbox records export --to rediss://new.example.com:6380/1 --address host-0.example.com:6379 --ca ca.pem --tenant acme
 
-All databases are copied, unless the URL ends in the number of one. A password goes in the URL, or in REDISCLI_AUTH.
+All databases are copied, unless the URL ends in the number of one, at both ends. A password goes in the URL, or in REDISCLI_AUTH.
 Keys are copied one by one, so stop the source's writers first.")]
 pub enum Command {
     /// Copy the keys of a running Redis or Valkey into a tenant
@@ -73,6 +73,14 @@ pub fn run(command: &Command) -> Result<()> {
     // The count is of all databases, and one that is not copied may well stay in use.
     let copies_all = databases.iter().all(|it| only.is_none_or(|only| it.number == only));
     let changes = copies_all.then(|| source.changes()).transpose()?.flatten();
+    if let (Some(only), Some(filled)) = (only, databases.first()) {
+        ensure!(
+            databases.iter().any(|it| it.number == only),
+            "the URL's database, {only}, is the source's too, and {source} has no keys there, but has in database {}; \
+             nothing was copied. Keys keep their database, so leave the number out to copy all",
+            filled.number
+        );
+    }
     databases.retain(|it| only.is_none_or(|only| it.number == only));
     for &Database { number, .. } in &databases {
         ensure!(

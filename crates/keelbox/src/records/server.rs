@@ -1,9 +1,12 @@
 //! Either end of a copy: its connections, and what to do about each of its errors.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     fmt,
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -11,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keelbox_run::LoginArgs;
 use redis::{
-    Client, Cmd, Connection, FromRedisValue, IntoConnectionInfo, Pipeline, ProtocolVersion, RedisError,
+    Arg, Client, Cmd, Connection, FromRedisValue, IntoConnectionInfo, Pipeline, ProtocolVersion, RedisError,
     TlsCertificates, Value, cmd,
 };
 
@@ -59,6 +62,8 @@ pub struct Server {
     login: Option<Cmd>,
     /// What the first connection found.
     run: OnceLock<Run>,
+    /// It has refused a request for the tenant's limits, which pipelines would go on meeting. So requests go one by one.
+    is_limited: AtomicBool,
 }
 
 /// A Redis that has restarted may have lost writes, and takes an old cursor for another place in its keys. So a copy must
@@ -120,7 +125,8 @@ impl Server {
         let login = password.map(|it| cmd("AUTH").arg(given.username().or(user.as_deref())).arg(it).clone());
         let plain = redis::RedisConnectionInfo::default().set_protocol(ProtocolVersion::RESP2);
         let clients = vec![Client::open(info.set_redis_settings(plain))?];
-        Ok((Self { name, clients, login, run: OnceLock::new() }, numbers.first().map(|&it| it.into())))
+        let server = Self { name, clients, login, run: OnceLock::new(), is_limited: false.into() };
+        Ok((server, numbers.first().map(|&it| it.into())))
     }
 
     pub fn of_tenant(login: &LoginArgs) -> Result<Self> {
@@ -134,12 +140,22 @@ impl Server {
             clients: login.addresses.iter().map(client).collect::<Result<_, _>>()?,
             login: Some(cmd("AUTH").arg(&login.tenant).arg(&login.secret).clone()),
             run: Run::Keelbox.into(),
+            is_limited: false.into(),
         })
     }
 
     /// It connects when it is first used, and again after a failure.
     pub fn link(&self, database: i64) -> Link<'_> {
-        Link { server: self, database, connection: None, owed: 0, has_lost_one: false, next_client: 0 }
+        Link {
+            server: self,
+            database,
+            connection: None,
+            owed: 0,
+            unsent: VecDeque::new(),
+            unread: VecDeque::new(),
+            has_lost_one: false,
+            next_client: 0,
+        }
     }
 
     /// A server that is loading its keys answers too, with only those that it has reached. This waits for the rest.
@@ -203,6 +219,10 @@ impl Server {
         let Some(error) = find_error(&reply) else { return Ok(reply) };
         let said = format!("{self} says: {} {}", error.code(), error.details().unwrap_or_default());
         Err(match error.code() {
+            _ if is_for_limit(&reply) => {
+                self.is_limited.store(true, Relaxed);
+                Trouble::TryAgain(said).into()
+            }
             "LOADING" if said.contains("LOADING REFUSED ") => anyhow!(said),
             "TRYAGAIN" | "LOADING" | "FENCED" | "UNKNOWN" | "BUSY" => Trouble::TryAgain(said).into(),
             "ERR" if said.contains("invalid cursor") => Trouble::LostCursor(said).into(),
@@ -220,12 +240,24 @@ fn find_error(reply: &Value) -> Option<&redis::ServerError> {
     }
 }
 
+/// Such a refusal has had no effect. As a pipeline's first reply it may begin with `ERR`.
+fn is_for_limit(reply: &Value) -> bool {
+    matches!(reply, Value::ServerError(error) if error.details().is_some_and(|it| it.starts_with("the tenant is over its limit")))
+}
+
+fn is_named(command: &Cmd, name: &str) -> bool {
+    matches!(command.args_iter().next(), Some(Arg::Simple(word)) if word == name.as_bytes())
+}
+
 pub struct Link<'a> {
     server: &'a Server,
     database: i64,
     connection: Option<Connection>,
     /// Replies that have yet to be read.
     owed: usize,
+    /// For a server that [is limited](Server::is_limited): the commands that await their turn, and replies ahead of theirs.
+    unsent: VecDeque<Cmd>,
+    unread: VecDeque<Value>,
     /// An earlier connection has broken.
     has_lost_one: bool,
     /// A host that is cut off still takes connections, so each new one begins with the address after the last.
@@ -252,16 +284,42 @@ impl Link<'_> {
             self.connect().inspect_err(|_| self.connection = None)?;
         }
         self.owed = commands.len();
+        if self.server.is_limited.load(Relaxed) {
+            self.unsent = commands.cmd_iter().cloned().collect();
+            return Ok(());
+        }
         self.with(|it| it.send_packed_command(&commands.get_packed_pipeline()))
     }
 
     pub fn receive<T: FromRedisValue>(&mut self) -> Result<T> {
-        let reply = self.with(Connection::recv_response)?;
+        if self.unread.is_empty() && !self.unsent.is_empty() {
+            self.take_turn()?;
+        }
+        let reply = self.unread.pop_front().map_or_else(|| self.with(Connection::recv_response), Ok)?;
         self.owed -= 1;
         let reply = self.server.judge(reply).inspect_err(|error| {
             self.connection.take_if(|_| matches!(error.downcast_ref(), Some(Trouble::TryAgain(_))));
         })?;
         T::from_redis_value(reply).map_err(|_| anyhow!("{} gave a reply of the wrong shape", self.server))
+    }
+
+    /// Sends the next command or transaction by itself, as often as the tenant's limits refuse it.
+    fn take_turn(&mut self) -> Result<()> {
+        let end = is_named(&self.unsent[0], "MULTI")
+            .then(|| self.unsent.iter().position(|it| is_named(it, "EXEC")));
+        let mut commands = Pipeline::new();
+        self.unsent.drain(..=end.flatten().unwrap_or(0)).for_each(|it| _ = commands.add_command(it));
+        loop {
+            self.unread = self.with(|it| {
+                it.send_packed_command(&commands.get_packed_pipeline())?;
+                (0..commands.len()).map(|_| it.recv_response()).collect()
+            })?;
+            if !self.unread.iter().any(is_for_limit) {
+                return Ok(());
+            }
+            self.unread.clear();
+            thread::sleep(PAUSE);
+        }
     }
 
     /// Reads so many replies, and fails with the first error among them.
@@ -294,6 +352,7 @@ impl Link<'_> {
         connection.set_read_timeout(Some(PATIENCE))?;
         connection.set_write_timeout(Some(PATIENCE))?;
         (self.connection, self.owed) = (Some(connection), 0);
+        (self.unsent, self.unread) = Default::default();
         let select = (self.database != 0).then(|| cmd("SELECT").arg(self.database).clone());
         let greeted = server.login.iter().chain(&select).try_for_each(|command| self.ask::<()>(command));
         greeted.and_then(|()| self.require_same_run()).map_err(|error| match error.downcast_ref() {

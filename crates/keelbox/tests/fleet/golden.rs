@@ -23,5 +23,5 @@ fn a_stored_authority_still_issues_for_the_same_fleet() {
     let host = folder.apply(&folder.plan().unwrap().unwrap()).unwrap().pop().unwrap();
     let (bundle, admin) =
         (folder.node(&host).open().unwrap(), Access::read(&golden.join("admin-1.toml")).unwrap());
-    assert_eq!((bundle.identity.ca, bundle.ledger), (admin.credential.ca, admin.ledger));
+    assert_eq!((&bundle.identity.ca, bundle.ledger), (&admin.credential.ca, admin.ledger));
 }

@@ -200,6 +200,14 @@ fn a_unit_has_its_nodes_settings_and_loses_no_edit() {
     assert!(init("").ok().starts_with("wrote out/nodes/host-0\n"));
     assert_eq!(unit(), current);
 
+    // So is one that runs the whole program.
+    assert!(current.contains("\nExecStart=/usr/local/bin/keelbox-enclave --bundle "));
+    let lines = current.lines().filter(|line| !line.starts_with("ExecStartPre="));
+    fs::write(&path, lines.collect::<Vec<_>>().join("\n").replace("keelbox-enclave", "keelbox enclave"))
+        .unwrap();
+    assert!(init("").ok().starts_with("wrote out/nodes/host-0\n"));
+    assert_eq!(unit(), current);
+
     let edited = current.replace(" --peers", " --memory 2GiB --peers");
     fs::write(&path, &edited).unwrap();
     init("ports.files = 443").fails_with("was changed by hand, and this line would be lost:\n  ExecStart=");
@@ -223,7 +231,8 @@ fn a_unit_has_its_nodes_settings_and_loses_no_edit() {
 pub fn start(dir: &Path, name: &str) -> Started {
     let unit = fs::read_to_string(dir.join(format!("out/nodes/{name}/keelbox-{name}.service"))).unwrap();
     let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
-    let line = line.replace("/usr/local/bin/keelbox", KEELBOX);
+    // Cargo builds only this package's program for its tests. The client tests run the other.
+    let line = line.replace("keelbox-enclave", "keelbox enclave").replace("/usr/local/bin/keelbox", KEELBOX);
     let line = line.replace("/etc/keelbox", &dir.join("out/nodes").display().to_string());
     Started::new(&line.split(' ').map(String::from).collect::<Vec<_>>())
 }

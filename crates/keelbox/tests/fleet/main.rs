@@ -10,6 +10,7 @@ mod golden;
 mod harness;
 mod hosts;
 mod init;
+mod keys;
 mod monitoring;
 mod names;
 mod replace;

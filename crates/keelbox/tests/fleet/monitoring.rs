@@ -18,7 +18,7 @@ fn status_and_health_tell_the_truth_without_the_ledger_and_during_boot() {
     }
     let () = fleet.client("t00000").set("k", "v").unwrap();
     let expected = serde_json::json!({"name": "t00000", "host": "host-0", "state": "serving", "generation": 1,
-        "anchor": 1, "copies": 1, "wanted_copies": 1, "reason": ""});
+        "anchor": 1, "copies": 1, "wanted_copies": 1, "reason": "", "readers": ["host-0"]});
     assert_eq!(fleet.status_of("t00000"), expected);
     assert!(fleet.run("top --frames 1 --interval 10ms").ok().contains("2 of 2 up"));
 

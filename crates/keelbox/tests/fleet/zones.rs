@@ -17,7 +17,7 @@ fn every_tenant_has_a_copy_in_each_zone_from_its_creation() {
     let nodes = ["ledger", "a1", "a2", "b1", "b2", "c1", "c2"];
     for name in nodes {
         let (table, zone) = match name.split_at(1) {
-            ("l", _) => ("replica", String::new()),
+            ("l", _) => ("replica", "zone = 'rack-c'".to_owned()),
             (rack, "1") => ("host", format!("zone = 'rack-{rack}'")),
             (rack, _) => ("host", format!("zone = ' Rack-{} '", rack.to_uppercase())),
         };
@@ -33,7 +33,7 @@ fn every_tenant_has_a_copy_in_each_zone_from_its_creation() {
     run("init fleet.toml --out out").ok();
     let keys = "--bundle out/nodes/ledger/bundle --platform-key out/nodes/ledger/platform.key";
     run(&format!("format-ledger {keys} --disk ledger")).ok();
-    let _running = nodes.map(|name| start(dir, name));
+    let mut running = Vec::from(nodes.map(|name| start(dir, name)));
     run("tenant create-many 12 --out load/cluster.json").ok();
     for number in 0..12 {
         let shown = run(&format!("tenant show t{number:05} --json")).json();
@@ -42,6 +42,12 @@ fn every_tenant_has_a_copy_in_each_zone_from_its_creation() {
     }
     let expected = "Cells    2 in 3 zones; whole: a1+b1+c1, a2+b2+c2\n";
     eventually("status shows the cells", || run("status").ok().contains(expected).then_some(()));
+
+    run("can-stop --zone Rack-A --wait").ok();
+    run("can-stop --zone rack-z").fails_with("no node is in a zone named");
+    run("can-stop --zone rack-c").fails_with("group 0 has no majority without it");
+    running.drain(1..3);
+    run("can-stop --zone rack-b").fails_with("which does not answer");
 }
 
 #[test]

@@ -9,6 +9,8 @@
 //!   round trip. Cargo rests for a while, and may then fill what anchors leave of the window.
 //! - The window rises to whatever is delivered in time. While it keeps cargo back, it also grows by a packet in each round
 //!   trip, as TCP's does.
+//! - A window that has kept nothing back for a while **lapses**, since only bursts could widen it further. If a queue then
+//!   stands again soon, the next one lasts much longer. One also lapses once the link has clearly outgrown it.
 //! - A link whose standing queue is longer than two round trips is **backed up**. It gets one question at a time.
 
 use std::{mem, time::Duration};
@@ -17,11 +19,11 @@ use tokio::time::Instant;
 
 use crate::pacer::Pacer;
 
-const PACKET_BYTES: usize = 1400;
+pub(crate) const PACKET_BYTES: usize = 1400;
 /// With less than this unanswered, a delay is not of the sender's making.
 const LIGHT_BYTES: usize = 4 * PACKET_BYTES;
 /// A nearer ledger is judged as if it were so far, since a busy processor can delay answers by many of its round trips.
-const LEAST_ROUND: Duration = Duration::from_millis(30);
+pub(crate) const LEAST_ROUND: Duration = Duration::from_millis(30);
 /// A shorter queue than this share of a round trip may be jitter.
 const QUEUE_SHARE_OF_ROUND: u32 = 4;
 /// A link's first queue must stand for so many round trips, unless it is long. TCP's slow start makes a
@@ -33,6 +35,12 @@ const SLACK_SHARE_OF_ROUND: u32 = 16;
 const GROWTH_SHARE_OF_WINDOW: usize = 32;
 /// A path that loses packets narrows TCP's window again and again, and so carries no cargo at all.
 const REST: Duration = Duration::from_secs(1);
+/// The first and the longest time for which a window must have kept nothing back, and the step from one to the next.
+const LAPSE: (Duration, Duration, u32) = (Duration::from_millis(200), Duration::from_secs(60), 16);
+/// A link that delivers so many times its first window in time carries half as much again as it did then.
+const OUTGROWN: usize = 3;
+/// A queue that stands again within this time shows that the window was right.
+const RELAPSE: Duration = Duration::from_secs(5);
 /// Questions are held back only from a link that is later than so many round trips. A lost packet alone costs one.
 const FULL_ROUNDS: u32 = 2;
 /// A link that keeps cargo back gets no more questions than this in a round trip. TCP counts a short packet as a whole one.
@@ -59,10 +67,13 @@ struct Queued {
 /// What is known of a link on which a queue has stood.
 struct Window {
     bytes: usize,
+    first_bytes: usize,
     stood: Instant,
     grown: Instant,
     /// When it last kept cargo back.
     refused: Instant,
+    lapses_after: Duration,
+    has_backed_up: bool,
 }
 
 pub(crate) struct Budget {
@@ -74,15 +85,33 @@ pub(crate) struct Budget {
     /// The queue that stands, and otherwise zero.
     standing: Duration,
     last_queue: Duration,
+    /// The last answer was a round trip later than the one before it, which was timely.
+    has_jumped: bool,
+    was_backed_up: bool,
     window: Option<Window>,
+    /// When the last window lapsed, and after how long.
+    lapsed: Option<(Instant, Duration)>,
     /// The delay of the last probe that had the link to itself.
     alone: Duration,
 }
 
 impl Budget {
     pub fn new(now: Instant) -> Self {
-        let (unanswered_bytes, held, queued, standing, last_queue, window, alone) = Default::default();
-        Self { pacer: Pacer::new(now), unanswered_bytes, held, queued, standing, last_queue, window, alone }
+        let (unanswered_bytes, held, queued, standing, last_queue, window, lapsed, alone) =
+            Default::default();
+        Self {
+            pacer: Pacer::new(now),
+            unanswered_bytes,
+            held,
+            queued,
+            standing,
+            last_queue,
+            has_jumped: false,
+            was_backed_up: false,
+            window,
+            lapsed,
+            alone,
+        }
     }
 
     fn round(&self) -> Duration {
@@ -98,6 +127,7 @@ impl Budget {
     pub fn answered(&mut self, sent: Sent, held: Duration, gap: Duration, now: Instant) {
         let (took, delay) = (now - sent.at, (now - sent.at).saturating_sub(held));
         (self.unanswered_bytes, self.held) = (self.unanswered_bytes - sent.bytes, held);
+        self.has_jumped = false;
         self.pacer.ask_for(gap);
         self.pacer.note(delay, now);
         if sent.load == 0 {
@@ -110,9 +140,13 @@ impl Budget {
             if self.unanswered_bytes > 0 {
                 return;
             }
+        } else if sent.bytes == 0 && self.is_backed_up() {
+            // A probe that follows an overdue question has waited only for the rest of it.
+            return;
         }
         let (queue, round) = (delay.saturating_sub(self.pacer.base().unwrap_or(delay)), self.round());
-        self.last_queue = queue;
+        let before = mem::replace(&mut self.last_queue, queue);
+        self.has_jumped = before <= round / QUEUE_SHARE_OF_ROUND && queue >= before + round;
         let waiting = if queue.is_zero() { 0.0 } else { queue.div_duration_f64(took) };
         let carried = (sent.load as f64 * (1.0 - waiting)) as usize;
         if queue > round / QUEUE_SHARE_OF_ROUND {
@@ -125,6 +159,10 @@ impl Budget {
             if is_due && queue < round / SLACK_SHARE_OF_ROUND {
                 window.bytes += PACKET_BYTES.max(window.bytes / GROWTH_SHARE_OF_WINDOW);
                 window.grown = now;
+            }
+            let is_idle = now - window.refused.max(window.stood + REST) >= window.lapses_after;
+            if is_idle || carried >= window.first_bytes * OUTGROWN {
+                (self.lapsed, self.window) = (Some((now, window.lapses_after)), None);
             }
         }
     }
@@ -139,21 +177,80 @@ impl Budget {
             let Queued { least, most_carried, most_load, .. } = mem::replace(queued, answer);
             if most_load >= LIGHT_BYTES {
                 let bytes = (most_carried / 2).max(LIGHT_BYTES);
-                (self.standing, self.window) =
-                    (least, Some(Window { bytes, stood: now, grown: now, refused: now }));
+                let lapses_after = match (&self.window, self.lapsed) {
+                    (Some(window), _) => window.lapses_after,
+                    (None, Some((at, after))) if now - at < RELAPSE => (after * LAPSE.2).min(LAPSE.1),
+                    (None, _) => LAPSE.0,
+                };
+                (self.standing, self.window) = (
+                    least,
+                    Some(Window {
+                        bytes,
+                        first_bytes: bytes,
+                        stood: now,
+                        grown: now,
+                        refused: now,
+                        lapses_after,
+                        has_backed_up: self.is_narrow() || least > round * FULL_ROUNDS,
+                    }),
+                );
             }
         }
         self.standing = self.standing.min(answer.least);
+        self.was_backed_up |= self.is_backed_up();
+    }
+
+    /// True once for each time that it has been backed up, when no queue is left.
+    pub fn has_just_drained(&mut self) -> bool {
+        self.standing.is_zero() && mem::take(&mut self.was_backed_up)
+    }
+
+    /// A question will get no answer that says anything of the queue.
+    pub fn write_off(&mut self, sent: Sent) {
+        self.unanswered_bytes -= sent.bytes;
+    }
+
+    /// By how much jitter may let one question overtake another.
+    pub fn reordering(&self) -> Duration {
+        self.round() / QUEUE_SHARE_OF_ROUND
+    }
+
+    /// Whether the last answer was as late as a lost packet would make it. A narrow link's queue grows by degrees, and a
+    /// packet that waits for TCP's window waits for less than a round trip.
+    pub fn has_jumped(&self) -> bool {
+        self.has_jumped
+    }
+
+    /// Whether so many more bytes would delay nothing. Repeats get only what cargo has left.
+    pub fn has_spare(&self, bytes: usize, now: Instant) -> bool {
+        let is_free = |it: &Window| now - it.stood >= REST && self.unanswered_bytes + bytes <= it.bytes;
+        self.queued.is_none_or(|it| now - it.since < self.round() / 2)
+            && self.window.as_ref().is_none_or(is_free)
     }
 
     pub fn is_backed_up(&self) -> bool {
         self.standing > self.round() * FULL_ROUNDS
     }
 
-    /// By how much the `oldest` unanswered question is late, unless the link has little to carry.
-    fn overdue(&self, oldest: Option<Sent>, now: Instant) -> Duration {
-        let judged = oldest.zip(self.pacer.base()).filter(|_| self.unanswered_bytes >= LIGHT_BYTES);
+    /// Whether it has been backed up since it has had a window. A replica that is short of processor makes shorter queues.
+    pub fn is_narrow(&self) -> bool {
+        self.window.as_ref().is_some_and(|it| it.has_backed_up)
+    }
+
+    /// By how much the `oldest` unanswered question is late.
+    fn lateness(&self, oldest: Option<Sent>, now: Instant) -> Duration {
+        let judged = oldest.zip(self.pacer.base());
         judged.map_or(Duration::ZERO, |(oldest, base)| (now - oldest.at).saturating_sub(base + self.held))
+    }
+
+    /// The same, unless the link has little to carry.
+    fn overdue(&self, oldest: Option<Sent>, now: Instant) -> Duration {
+        self.lateness(oldest.filter(|_| self.unanswered_bytes >= LIGHT_BYTES), now)
+    }
+
+    /// Whether an answer is half a round trip late, however little the link has to carry.
+    pub fn is_late(&self, oldest: Option<Sent>, now: Instant) -> bool {
+        self.lateness(oldest, now) > self.round() / 2
     }
 
     /// Whether another question would only wait behind the others.

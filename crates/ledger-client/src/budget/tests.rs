@@ -120,6 +120,18 @@ fn a_link_too_narrow_for_anchors_has_a_bounded_backlog() {
 }
 
 #[test]
+fn a_probe_behind_a_long_question_leaves_its_link_backed_up() {
+    let mut rig = Rig::new(0);
+    rig.run(50.0, 5000);
+    let Rig { mut budget, sent, now, .. } = rig;
+    sent.into_iter().for_each(|(_, sent)| budget.write_off(sent));
+    for sent in [budget.send(MOST_WAITING_BYTES, now), budget.send(0, now + 600 * MS)] {
+        budget.answered(sent, Duration::ZERO, Duration::ZERO, now + 631 * MS);
+        assert!(budget.is_backed_up());
+    }
+}
+
+#[test]
 fn a_longer_path_is_soon_told_from_a_narrow_one() {
     for seed in 0..SEEDS {
         let mut rig = Rig::new(seed);

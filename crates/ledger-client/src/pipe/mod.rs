@@ -33,6 +33,7 @@ use crate::{
     outbox::{Call, Caller, Mail, Mailbox},
     protocol::{Answer, HEARTBEAT, Op, Read, Write},
     witness_links::WitnessLinks,
+    witness_protocol::MAX_CLAIMS,
     witnesses::Ruling,
 };
 
@@ -248,7 +249,7 @@ impl<Tag> Pipe<Tag> {
         while self.ask(group, now) {}
         let Route { links, for_leader, .. } = &mut self.routes[group];
         if let Some(links) = links {
-            links.transmit(context);
+            links.transmit(context, now);
         }
         if !for_leader.is_empty() {
             self.client.0.groups[group].request(Request::Piped(mem::take(for_leader)));
@@ -270,16 +271,21 @@ impl<Tag> Pipe<Tag> {
             self.open.keep_newest(unasked);
         }
         let (audience, about) = (links.witnesses.audience(now), unasked.len() + words_due.len());
-        let (mut draft, mut asked, mut taken) = (Draft::for_about(about), Vec::with_capacity(about), 0);
-        while let Some(&call) = unasked.get(taken).filter(|_| draft.has_room()) {
+        let mut draft = Draft::for_about(about, links.witnesses.question_bytes());
+        let (mut asked, mut taken) = (Vec::with_capacity(about.min(MAX_CLAIMS)), 0);
+        while let Some(&call) = unasked.get(taken) {
+            if let Some(open) = self.open.get_mut(call) {
+                if !draft.has_room(if open.rides { self.holds.bytes_of(call.tenant) } else { 0 }) {
+                    break;
+                }
+                open.has_ridden = open.rides;
+                draft.push(&claim(open, &mut self.holds, audience));
+                asked.push(Asked::Call(call));
+            }
             taken += 1;
-            let Some(open) = self.open.get_mut(call) else { continue };
-            open.has_ridden = open.rides;
-            draft.push(&claim(open, &mut self.holds, audience));
-            asked.push(Asked::Call(call));
         }
         unasked.drain(..taken);
-        while let Some(tenant) = words_due.pop_if(|_| draft.has_room()) {
+        while let Some(tenant) = words_due.pop_if(|_| draft.has_room(0)) {
             let Some((slot, claim)) = self.holds.word(tenant) else { continue };
             draft.push(&claim);
             asked.push(Asked::Word(tenant, slot));
@@ -346,7 +352,7 @@ impl<Tag> Pipe<Tag> {
             let has_nothing = unasked.is_empty() && words_due.is_empty();
             links.take_if(|it| it.witnesses.is_idle() && has_nothing && !self.client.attends(group));
             if let Some(links) = links {
-                links.witnesses.review(now);
+                links.review(now);
                 if links.witnesses.are_prompt() {
                     *self.client.0.groups[group].shared.last_witnessed.lock() = Some(now);
                 }

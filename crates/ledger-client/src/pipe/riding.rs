@@ -32,7 +32,9 @@ impl<Tag> Pipe<Tag> {
     pub fn may_ride(&mut self, group: usize, tenant: TenantId, bytes: usize) -> bool {
         let links = self.routes[group].links.as_mut();
         self.holds.has_room(tenant, bytes)
-            && links.is_some_and(|links| links.witnesses.take_cargo(bytes, Instant::now()))
+            && links.is_some_and(|links| {
+                links.witnesses.take_cargo(bytes, self.holds.bytes_of(tenant), Instant::now())
+            })
     }
 
     /// Appends an anchor with its cargo, from the next [`flush`](Self::flush) on. It may be published before it is durable.

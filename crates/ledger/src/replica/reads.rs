@@ -1,6 +1,7 @@
 //! Answers a read from the state, once its round has proved that this replica still leads.
 
 use keelbox_chain::Head;
+use keelbox_ledger_client::ShortHeads;
 
 use super::leader::Leader;
 use crate::{
@@ -29,9 +30,20 @@ pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
         Read::HeadWithCargo(name) => {
             Answer::HeadWithCargo(state.head(&name).map(|head| (head.clone(), state.cargo(head.tenant()))))
         }
+        Read::Cargo(name, tenant) => {
+            let head = state.head(&name).filter(|head| head.tenant() == tenant);
+            Answer::Cargo(head.map(|_| state.cargo(tenant)).unwrap_or_default())
+        }
         Read::Fate(anchor) => state.fate(&anchor).unwrap_or(Answer::Flag(false)),
         Read::Heads { host, after, limit } => {
             Answer::Heads(state.heads(host.as_ref(), after.as_ref(), limit.min(MAX_PAGE_HEADS)))
+        }
+        Read::ShortHead(name, known) => {
+            Answer::ShortHeads(ShortHeads::new(state.head(&name).cloned(), &known))
+        }
+        Read::ShortHeads { host, after, limit, known } => {
+            let page = state.heads(Some(&host), after.as_ref(), limit.min(MAX_PAGE_HEADS));
+            Answer::ShortHeads(ShortHeads::new(page, &known))
         }
         Read::Unchecked { host, after } => Answer::Unchecked(state.unchecked(host.as_ref(), after.as_ref())),
         Read::Roll { about, asker } => Answer::Roll(Box::new(state.roll(&about, asker.as_ref()))),

@@ -38,7 +38,7 @@ const GREETING_DEADLINE: Duration = Duration::from_secs(10);
 /// Hands an enclave's link to the witness loop, at level 8.
 pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Result<()> {
     let witness = group.await_incarnation().await?.witness.clone();
-    witness.serve(peer.name, link, Arc::new(true.into())).await;
+    witness.serve(peer.name, link.into(), Arc::new(true.into())).await;
     Ok(())
 }
 
@@ -57,7 +57,7 @@ pub(super) async fn greet_and_serve(group: Arc<Group>, peer: Peer, link: Link) -
     tokio::select! {
         biased;
         failed = clear => failed,
-        () = witness.serve(peer.name.clone(), link, is_cleared.clone()) => Ok(()),
+        () = witness.serve(peer.name.clone(), link.into(), is_cleared.clone()) => Ok(()),
     }
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use keelbox_chain::{HostName, Record, TenantId};
 
-use super::{Closure, State};
-use crate::Cargo;
+use super::{Chain, Closure, State};
+use crate::{Cargo, Sender};
 
 /// What one write has changed. A table that has taken only the first few of an entry's is that of a shorter entry.
 #[derive(Clone, Debug)]
@@ -20,8 +20,8 @@ pub enum Change {
 
 /// All that a witness needs of the state.
 pub struct Table {
-    /// Each chain's last record, its cargo, and whether its generation is barred or its tenant deleted.
-    pub(crate) heads: Vec<(Record, Cargo, bool)>,
+    /// Each chain's last record, its owner, its cargo, and whether its generation is barred or its tenant deleted.
+    pub(crate) heads: Vec<(Record, Sender, Cargo, bool)>,
     pub(crate) closure: Closure,
     pub(crate) revoked: BTreeSet<HostName>,
 }
@@ -37,7 +37,10 @@ impl State {
             .stored
             .chains
             .iter()
-            .map(|it| (it.head.last.clone(), self.cargo(it.head.tenant()), it.barred || it.head.is_deleted()))
+            .map(|Chain { head, barred, .. }| {
+                let owner = Sender::of(head.descriptor().owner.host.as_str());
+                (head.last.clone(), owner, self.cargo(head.tenant()), *barred || head.is_deleted())
+            })
             .collect();
         Table { heads, closure: self.stored.closure.clone(), revoked: self.stored.revoked.clone() }
     }

@@ -74,6 +74,8 @@ pub(crate) struct Witnessed {
     lanes: Arc<Lanes>,
     /// That of the newest append.
     lane: usize,
+    /// Appends take the lanes as if they overlapped, so that a test of one at a time meets them all.
+    pub(super) turns_lanes: bool,
     trail: Arc<Trail>,
     /// The number of the first frame that could not be written or synced.
     first_failed: Arc<AtomicU64>,
@@ -160,6 +162,7 @@ impl Witnessed {
             folder: folder.clone(),
             lanes: Arc::new(lanes),
             lane: 0,
+            turns_lanes: false,
             trail,
             first_failed: Arc::new(u64::MAX.into()),
             overlap: Overlap::eager(),
@@ -293,7 +296,9 @@ impl Witnessed {
             Err(retry) => return retry,
         };
         let (frame, begins_lap) = self.next_frame(witness);
-        let is_first = self.begun() == 0 || planted::is_on(Bug::LanesShareFiles);
+        // A file that is written at every append has a new time to sync at only a few of them. Taken in turn, each would.
+        let is_alone = self.under_way.is_empty() && !self.turns_lanes;
+        let is_first = is_alone || self.begun() == 0 || planted::is_on(Bug::LanesShareFiles);
         self.lane = if is_first { 0 } else { (self.lane + 1) % lanes };
         let (folder, lanes, lane) = (self.folder.clone(), self.lanes.clone(), self.lane);
         let (first_failed, syncs) = (self.first_failed.clone(), syncs.clone());

@@ -5,6 +5,7 @@
 //! stands for all before it, and because:
 //!
 //! - A replica witnesses an anchor only if its row has reached it, and the generation is open here.
+//! - It takes an anchor or a word only from the host that the generation's fence names, since it checks no signature.
 //! - It keeps a row's anchor until it has a later one, or its table has that slot or the generation's end.
 //! - It keeps an anchor's cargo until the owner's word, and declines an anchor that would leave its row short of any.
 //! - It gives its rows to a leader that collects them, and from then on witnesses nothing that the leader has closed.
@@ -25,7 +26,7 @@ use std::{
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
-use keelbox_chain::{Anchor, Generation, Head, HostName, Record, Slot, TenantId};
+use keelbox_chain::{Anchor, Digest, Generation, Head, HostName, Record, Slot, TenantId};
 use keelbox_machine::{
     planted::{self, Bug},
     prefetch,
@@ -82,6 +83,16 @@ pub struct Collected {
     pub anchors: Anchors,
     /// It says nothing of the tenants after this one.
     pub cut_after: Option<TenantId>,
+}
+
+/// A host's name in one word, so that a row need not fetch another from memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sender(u64);
+
+impl Sender {
+    pub fn of(host: &str) -> Self {
+        Self(u64::from_le_bytes(*Digest::of(host.as_bytes()).0.first_chunk().expect("a digest is longer")))
+    }
 }
 
 /// What became of an anchor that a host sent.
@@ -163,11 +174,11 @@ impl Witness {
         prefetch(tenants, |tenant| self.rows.get(&tenant).map_or(0, Row::sample));
     }
 
-    /// Takes an anchor from its owner. `now` is this replica's `latest`.
-    pub fn hear(&mut self, anchor: &Anchor, load: Load, now: LedgerTime) -> Heard<'_> {
+    /// Takes an anchor, if it is `from` its owner. `now` is this replica's `latest`.
+    pub fn hear(&mut self, from: Sender, anchor: &Anchor, load: Load, now: LedgerTime) -> Heard<'_> {
         let is_closed = self.is_closed(anchor.tenant());
         let row = self.rows.get_mut(&anchor.tenant()).filter(|row| row.lives_in(anchor.generation()));
-        let Some(row) = row else { return Heard::default() };
+        let Some(row) = row.filter(|row| row.owner == from) else { return Heard::default() };
         if is_closed && !planted::is_on(Bug::ClosedWitnessAnswersResend) {
             return Heard::default();
         }
@@ -177,6 +188,7 @@ impl Witness {
         if is_rival || !has_room || !self.totals.change(row, |row| row.take(anchor, load, now)) {
             return Heard::default();
         }
+        let is_new = (!row.is_repeat(slot) && slot < before) || slot > before;
         let load = if slot <= before {
             Load { riding: slot.0.saturating_sub(row.word().0), ..Load::default() }
         } else if is_in_this_file || planted::is_on(Bug::FileNeedsEarlierFile) {
@@ -184,13 +196,13 @@ impl Witness {
         } else {
             row.cargo.load()
         };
-        Heard { is_new: slot != before, load, is_witnessed: true }
+        Heard { is_new, load, is_witnessed: true }
     }
 
     /// Takes an owner's word. It needs no disk: without it, a row only keeps more.
-    pub fn hear_word(&mut self, tenant: TenantId, generation: Generation, word: Slot) {
+    pub fn hear_word(&mut self, from: Sender, tenant: TenantId, generation: Generation, word: Slot) {
         if let Some(row) = self.rows.get_mut(&tenant)
-            && (row.lives_in(generation) || planted::is_on(Bug::WordIgnoresGeneration))
+            && (row.lives_in(generation) && row.owner == from || planted::is_on(Bug::WordIgnoresGeneration))
         {
             self.totals.change(row, |row| row.release(word));
         }
@@ -305,7 +317,9 @@ impl Witness {
             Change::Appended(last, cargo) => {
                 let is_deleted =
                     last.fence().is_some() && Head { fence: last.clone(), last: last.clone() }.is_deleted();
-                self.advance(&last, &cargo, is_deleted);
+                let named = last.fence().map(|fence| Sender::of(fence.descriptor.owner.host.as_str()));
+                let owner = named.unwrap_or_else(|| self.rows[&last.tenant()].owner);
+                self.advance(&last, owner, &cargo, is_deleted);
             }
             Change::Barred(tenant) => self.totals.change(&mut self.rows[&tenant], Row::bar),
             Change::Closure(closure) => {
@@ -317,12 +331,12 @@ impl Witness {
         }
     }
 
-    fn advance(&mut self, last: &Record, cargo: &Cargo, is_over: bool) {
+    fn advance(&mut self, last: &Record, owner: Sender, cargo: &Cargo, is_over: bool) {
         let row = self.rows.entry(last.tenant()).or_insert_with(|| {
             self.totals.cargo_bytes += cargo.size();
-            Row::new(last, cargo, is_over)
+            Row::new(last, owner, cargo, is_over)
         });
-        self.totals.change(row, |row| row.advance(last, cargo, is_over));
+        self.totals.change(row, |row| row.advance(last, owner, cargo, is_over));
         for Laden { anchor, cargo } in self.early.remove(&last.tenant()).iter().flat_map(BTreeMap::values) {
             self.inherit(&anchor.as_anchor().expect("only anchors are kept"), cargo.load());
         }
@@ -330,7 +344,7 @@ impl Witness {
 
     /// Jumps to the table of a snapshot.
     pub fn install(&mut self, Table { heads, closure, revoked }: Table) {
-        heads.iter().for_each(|(last, cargo, is_over)| self.advance(last, cargo, *is_over));
+        heads.iter().for_each(|(last, owner, cargo, is_over)| self.advance(last, *owner, cargo, *is_over));
         self.apply(Change::Closure(closure));
         self.revoked = revoked;
     }

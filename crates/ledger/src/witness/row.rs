@@ -2,15 +2,19 @@
 //!
 //! A row is always whole: it has the parcel of every slot between its word and its anchor, whether or not the log does.
 
+use std::mem;
+
 use keelbox_chain::{Anchor, FenceKind, Generation, Record, Slot};
 use keelbox_machine::planted::{self, Bug};
 
-use super::Place;
+use super::{Place, Sender};
 use crate::{Cargo, LedgerTime, Load};
 
 #[derive(Clone, Debug)]
 pub(super) struct Row {
     pub generation: Generation,
+    /// The host that the generation's fence names.
+    pub owner: Sender,
     /// The generation is barred, or the tenant deleted.
     is_over: bool,
     /// The head's slot, its word, and the size of its cargo, which may be inherited.
@@ -22,6 +26,8 @@ pub(super) struct Row {
     /// The anchor in that slot, unless a fence is there.
     pub anchor: Vec<u8>,
     pub cargo: Cargo,
+    /// The newest slot that its owner has sent, and a bit for that and each slot before it that was sent too.
+    heard: (Slot, u64),
     /// The file of the present lap has that anchor and all its cargo.
     pub is_of_this_lap: bool,
     /// A `latest` by which its owner had sent it, and the same for the last anchor before the generation's fence.
@@ -31,11 +37,12 @@ pub(super) struct Row {
 
 impl Row {
     /// The row of a head that ends in `last`.
-    pub fn new(last: &Record, logged: &Cargo, is_over: bool) -> Self {
+    pub fn new(last: &Record, owner: Sender, logged: &Cargo, is_over: bool) -> Self {
         let (anchor, cargo) =
             if last.fence().is_none() { (last.bytes().to_vec(), logged.clone()) } else { Default::default() };
         Self {
             generation: last.generation(),
+            owner,
             is_over,
             logged: last.slot(),
             logged_word: cargo.word(last.slot()),
@@ -43,6 +50,7 @@ impl Row {
             newest: last.slot(),
             anchor,
             cargo,
+            heard: (Slot(0), 0),
             is_of_this_lap: false,
             sent_by: LedgerTime::MAX,
             inherited_by: LedgerTime::MAX,
@@ -89,12 +97,21 @@ impl Row {
         true
     }
 
+    /// Notes that the owner has sent this slot's anchor. Returns whether it is known to have done so before.
+    pub fn is_repeat(&mut self, slot: Slot) -> bool {
+        let (newest, bits) = &mut self.heard;
+        let distance = |later: Slot, earlier: Slot| later.0.saturating_sub(earlier.0).min(64) as u32;
+        (*bits, *newest) = (bits.unbounded_shl(distance(slot, *newest)), slot.max(*newest));
+        let bit = 1u64.unbounded_shl(distance(*newest, slot));
+        mem::replace(bits, *bits | bit) & bit != 0
+    }
+
     pub fn release(&mut self, word: Slot) {
         self.cargo.release(self.newest, word);
     }
 
     /// Follows the log to a head that ends in `last`.
-    pub fn advance(&mut self, last: &Record, cargo: &Cargo, is_over: bool) {
+    pub fn advance(&mut self, last: &Record, owner: Sender, cargo: &Cargo, is_over: bool) {
         assert!(last.slot() >= self.logged, "a witness's table never goes back");
         if last.generation() == self.generation && last.slot() <= self.newest {
             (self.logged, self.is_over) = (last.slot(), is_over);
@@ -107,7 +124,7 @@ impl Row {
         // A reinstatement brings in anchors that no witness need have heard.
         let is_next_fence = last.slot() == self.logged.next()
             && last.fence().is_some_and(|fence| !matches!(fence.kind, FenceKind::Reinstate { .. }));
-        let mut next = Self::new(last, cargo, is_over);
+        let mut next = Self::new(last, owner, cargo, is_over);
         if is_next_fence {
             (next.sent_by, next.inherited_by) = (self.sent_by, self.sent_by);
         } else if last.generation() == self.generation {
@@ -123,6 +140,7 @@ impl Row {
         let parcel = self.cargo.parcels().iter().next().map_or(0, <[u8]>::len);
         u64::from(anchor ^ self.generation.fence.0[0])
             ^ self.logged.0
+            ^ self.owner.0
             ^ u64::from(self.is_over)
             ^ parcel as u64
     }

@@ -19,8 +19,12 @@ fn tenant() -> (Witness, Writer) {
 }
 
 fn hear(witness: &mut Witness, anchor: &Record) -> (bool, bool) {
-    let heard =
-        witness.hear(&anchor.as_anchor().unwrap(), Load::default(), LedgerTime::from_millis(anchor.slot().0));
+    let heard = witness.hear(
+        Sender::of("host"),
+        &anchor.as_anchor().unwrap(),
+        Load::default(),
+        LedgerTime::from_millis(anchor.slot().0),
+    );
     (heard.is_new, heard.is_witnessed)
 }
 
@@ -42,12 +46,24 @@ fn a_row_keeps_the_newest_anchor_in_any_order_until_the_log_has_reached_it() {
     assert!([&second, &newest, &first].iter().all(|it| hear(&mut witness, it) == WRITTEN));
     assert_eq!(hear(&mut witness, &newest), (false, true));
     assert_eq!(hear(&mut witness, &rival), DECLINED);
-    witness.apply(appended(third));
+    witness.apply(appended(third.clone()));
     assert_eq!(rows(&witness), std::slice::from_ref(&newest));
     witness.apply(appended(newest));
-    assert_eq!((hear(&mut witness, &first), rows(&witness)), (WRITTEN, vec![]));
+    assert_eq!((hear(&mut witness, &third), rows(&witness)), (WRITTEN, vec![]));
     witness.apply(appended(writer.boot()));
     assert_eq!(hear(&mut witness, &first), DECLINED);
+}
+
+#[test]
+fn an_anchor_that_comes_again_behind_later_ones_is_not_written_again() {
+    let (mut witness, mut writer) = tenant();
+    let anchors = [(); 70].map(|()| writer.anchor());
+    for expected in [WRITTEN, (false, true)] {
+        assert!([3, 63, 0, 40].iter().all(|&it| hear(&mut witness, &anchors[it]) == expected));
+    }
+    // It remembers 64 slots, and the trail must not miss an older one.
+    assert!([69, 1, 41].iter().all(|&it| hear(&mut witness, &anchors[it]) == WRITTEN));
+    assert_eq!(hear(&mut witness, &anchors[40]), (false, true));
 }
 
 #[test]
@@ -130,9 +146,13 @@ fn no_page_of_a_take_over_skips_a_rival() {
 fn cargo_outlasts_what_is_not_its_word() -> bool {
     let (mut witness, mut writer) = tenant();
     let ([bare, rider], cargo) = ([(); 2].map(|()| writer.anchor()), Cargo::from_iter(["parcel"]));
-    assert!(witness.hear(&rider.as_anchor().unwrap(), cargo.load(), LedgerTime::ZERO).is_witnessed);
+    assert!(
+        witness
+            .hear(Sender::of("host"), &rider.as_anchor().unwrap(), cargo.load(), LedgerTime::ZERO)
+            .is_witnessed
+    );
     assert_eq!(hear(&mut witness, &bare), WRITTEN);
-    witness.hear_word(rider.tenant(), writer.boot().generation(), rider.slot());
+    witness.hear_word(Sender::of("host"), rider.tenant(), writer.boot().generation(), rider.slot());
     witness.apply(appended(bare));
     witness.unlogged_in(0, 1).laden().eq([Laden { anchor: rider, cargo }])
 }

@@ -3,12 +3,15 @@
 use futures::{TryStreamExt, future::join_all};
 use keelbox_chain::{FenceKind, Rejection, SigningKey};
 use keelbox_ledger::Writer;
-use keelbox_ledger_client::{ClientConfig, Forbidden, HistoryError, Verdict};
+use keelbox_ledger_client::{ClientConfig, Forbidden, HistoryError, Outcome, Verdict};
 use keelbox_machine::Machine;
 use keelbox_seal::Role;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, millis, never, rejected, seconds, soon};
+use crate::{
+    cluster::{Cluster, millis, never, rejected, seconds, soon},
+    tended::Tended,
+};
 
 #[tokio::test(start_paused = true)]
 async fn a_fence_ends_the_generation_before_it() {
@@ -46,8 +49,7 @@ async fn two_clones_with_the_same_generation_number_are_told_apart() {
 async fn a_writer_whose_replies_were_lost_knows_its_own_records_from_a_clones() {
     let cluster = Cluster::new().await;
     let mut writer = cluster.create("a").await;
-    let (mut clone, other) =
-        (writer.clone(), cluster.connect(Role::Enclave, "other", ClientConfig::default()));
+    let (mut clone, other) = (writer.clone(), cluster.owner_at("other"));
     cluster.members.iter().for_each(|member| cluster.net.hold(&member.name, "host"));
     let mine =
         join_all([writer.anchor(), writer.anchor(), writer.anchor()].map(|it| cluster.client.append(0, it)));
@@ -57,6 +59,32 @@ async fn a_writer_whose_replies_were_lost_knows_its_own_records_from_a_clones() 
     assert_eq!(soon(other.append(0, writer.boot())).await, Verdict::Published);
     cluster.net.heal();
     assert_eq!(soon(mine).await, [Verdict::Published, Verdict::Published, Verdict::Published]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_host_that_the_newest_fence_names_has_an_anchor_published() {
+    for replicas in [1, 3] {
+        let mut cluster = Cluster::with(replicas, 1, |_| ()).await;
+        let mut writer = cluster.create("a").await;
+        cluster.write(&mut writer, 1).await;
+        (0..replicas).for_each(|member| cluster.kill(member));
+        cluster.start_all().await;
+        let other = cluster.connect(Role::Enclave, "other", ClientConfig::default());
+        soon(other.head(writer.name())).await;
+        sleep(seconds(2)).await;
+        let mut pipe = Tended::new(&other);
+        pipe.lock().append(0, writer.clone().anchor(), ());
+        pipe.lock().flush();
+        let mut outcomes = Vec::new();
+        soon(pipe.recv(&mut outcomes)).await;
+        assert_eq!(outcomes, [((), Outcome::Verdict(Verdict::Forbidden))]);
+        assert_eq!(cluster.head(&writer).await, writer.head);
+
+        let fence = writer.fence(FenceKind::Boot, |it| it.owner.host = "other".parse().unwrap());
+        cluster.publish(&writer, [fence]).await;
+        assert_eq!(cluster.send(&writer, [writer.clone().anchor()]).await, [Verdict::Forbidden]);
+        assert_eq!(soon(other.append(0, writer.anchor())).await, Verdict::Published);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -215,7 +243,7 @@ async fn a_far_ledger_takes_one_round_trip_for_every_call_and_holds_none_behind_
     let cluster = Cluster::new().await;
     let mut writer = cluster.create("a").await;
     cluster.net.move_away("far", millis(400));
-    let far = cluster.connect(Role::Enclave, "far", ClientConfig::default());
+    let far = cluster.owner_at("far");
     soon(far.head(writer.name())).await;
     let mut waits = Vec::new();
     for _ in 0..150 {
@@ -247,4 +275,27 @@ async fn an_idle_link_sends_each_fence_and_anchor_at_once() {
         );
         sleep(millis(1)).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_gets_the_ledgers_heads_whichever_fences_it_has() {
+    let cluster = Cluster::new().await;
+    let mut writers =
+        join_all(["idle", "moved-on", "unknown", "written"].map(|name| cluster.create(name))).await;
+    let known = [0, 1, 3].map(|at| writers[at].head.fence.clone());
+    let fence = writers[1].boot();
+    cluster.publish(&writers[1], [fence]).await;
+    cluster.write(&mut writers[3], 2).await;
+    let (host, mut heads) = (writers[0].head.descriptor().owner.host.clone(), Vec::new());
+    soon(cluster.client.visit_heads_of(0, &host, &known, |head| heads.push(head))).await;
+    assert!(heads.iter().eq(writers.iter().map(|writer| &writer.head)));
+    for writer in &writers {
+        assert_eq!(
+            soon(cluster.client.head_knowing(writer.name(), known.to_vec())).await.as_ref(),
+            Some(&writer.head)
+        );
+    }
+    assert_eq!(soon(cluster.client.head_knowing(&"nobody".parse().unwrap(), known.to_vec())).await, None);
+    // A fence that is not sent again is the reader's own, in memory too.
+    assert_eq!(heads[3].fence.bytes().as_ptr(), known[2].bytes().as_ptr());
 }

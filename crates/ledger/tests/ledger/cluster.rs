@@ -127,6 +127,12 @@ impl Cluster {
         connect(&self.net, &self.authority, &self.layout, Peer::new(role, name), config)
     }
 
+    /// Another process of the host that owns every tenant, with a `place` of its own in the network.
+    pub fn owner_at(&self, place: &str) -> Client {
+        let node = node_at(place, &self.net, &self.authority, Peer::new(Role::Enclave, "host"));
+        Client::start(node.machine().clone(), node, self.layout.clone(), ClientConfig::default())
+    }
+
     pub fn revocation(&self, signer: Role, host: &str) -> Revocation {
         let signer = self.authority.identity(&Machine::os(), Peer::new(signer, "signer"));
         Revocation::sign(&signer, host.parse().unwrap()).unwrap()
@@ -313,7 +319,11 @@ fn connect(
 }
 
 fn node(net: &Network, authority: &Authority, peer: Peer) -> Node {
-    let (net, system) = (Arc::new(net.plug(&peer.name)), Arc::new(Threads::default()));
+    node_at(&peer.name.clone(), net, authority, peer)
+}
+
+fn node_at(place: &str, net: &Network, authority: &Authority, peer: Peer) -> Node {
+    let (net, system) = (Arc::new(net.plug(place)), Arc::new(Threads::default()));
     let machine = Machine { net, system, ..Machine::os() };
     Node::new(machine.clone(), &authority.identity(&machine, peer), BTreeMap::new()).unwrap()
 }

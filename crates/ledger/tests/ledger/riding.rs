@@ -30,7 +30,7 @@ struct Owner {
 
 impl Host {
     async fn new(cluster: &Cluster, name: &str) -> Self {
-        let pipe = Tended::new(&cluster.connect(Role::Enclave, name, ClientConfig::default()));
+        let pipe = Tended::new(&cluster.owner_at(name));
         sleep(millis(200)).await;
         Self(pipe)
     }
@@ -96,7 +96,10 @@ impl Host {
 impl Owner {
     async fn is_as_in(&self, cluster: &Cluster) -> bool {
         let found = soon(cluster.client.head_with_cargo(self.writer.name())).await;
+        let cargo_of = |tenant| soon(cluster.client.cargo_of(self.writer.name(), tenant));
+        assert!(cargo_of(keelbox_chain::TenantId([7; 16])).await.is_empty());
         found == Some((self.writer.head.clone(), self.cargo.clone()))
+            && cargo_of(self.writer.head.tenant()).await == self.cargo
     }
 }
 
@@ -170,7 +173,9 @@ async fn only_enclaves_read_cargo_and_no_history_has_it() {
     host.publish_riders(&mut owner, 1).await;
     assert!(owner.is_as_in(&cluster).await);
     for role in [Role::Administrator, Role::Archiver, Role::Auditor] {
-        never(cluster.connect(role, "a", ClientConfig::default()).head_with_cargo(owner.writer.name())).await;
+        let client = cluster.connect(role, "a", ClientConfig::default());
+        never(client.head_with_cargo(owner.writer.name())).await;
+        never(client.cargo_of(owner.writer.name(), owner.writer.head.tenant())).await;
     }
     host.publish_riders(&mut owner, 200).await;
     cluster.write(&mut cluster.create("b").await, 1000).await;

@@ -5,9 +5,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use keelbox_chain::Record;
 use keelbox_ledger::Writer;
-use keelbox_ledger_client::{Client, ClientConfig, Verdict};
+use keelbox_ledger_client::{Client, Verdict};
 use keelbox_machine::memory::{Faults, Loss, MemoryDisk};
-use keelbox_seal::Role;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::sleep;
@@ -101,10 +100,7 @@ async fn every_verdict_is_true_through_random_faults() {
         let (writer, newest, end) = (cluster.create("a").await, Arc::default(), CancellationToken::new());
         let rivals = ["rival-0", "rival-1", "rival-2"].map(|name| {
             cluster.net.move_away(name, millis(random.random_range(0..10)));
-            let (client, random) = (
-                cluster.connect(Role::Enclave, name, ClientConfig::default()),
-                SmallRng::from_rng(&mut random),
-            );
+            let (client, random) = (cluster.owner_at(name), SmallRng::from_rng(&mut random));
             tokio::spawn(rival(client, writer.clone(), Arc::clone(&newest), random, end.clone()))
         });
         let mut old_disks: Vec<_> = cluster.members.iter().map(|member| member.disk.copy()).collect();

@@ -7,7 +7,9 @@ use keelbox_ledger::Writer;
 use keelbox_ledger_client::{
     Claim, Claims, Load, Outcome, Verdict,
     directory::service_of,
-    witness_protocol::{MAX_CLAIMS, MAX_QUESTIONS, Question, Testified, WITNESS_SERVICE},
+    witness_protocol::{
+        MAX_CLAIMS, MAX_LINKS, MAX_PIPES, MAX_QUESTIONS, Question, Testified, WITNESS_SERVICE,
+    },
 };
 use keelbox_machine::memory::Faults;
 use keelbox_seal::{Peer, Role};
@@ -138,7 +140,7 @@ async fn a_host_and_its_clones_get_one_share_of_each_turn() {
     let (cluster, mut writer) = with_a_tenant().await;
     let (first, mut clones) = (writer.anchor(), Vec::new());
     for _ in 0..12 {
-        let mut clone = Asker::new(&cluster, 0, "loud").await;
+        let mut clone = Asker::new(&cluster, 0, "host").await;
         clone.ask(0, anchor(first.clone())).await;
         assert_eq!(clone.answer().await, Some((0, true)));
         clones.push(clone);
@@ -227,7 +229,7 @@ async fn a_link_is_closed_at_each_limit() {
     }
 
     let mut links = Vec::new();
-    for _ in 0..17 {
+    for _ in 0..=3 * MAX_PIPES * MAX_LINKS {
         links.push(Asker::new(&cluster, 0, "host").await);
         links[0].ask(0, Claims::default()).await;
         assert_eq!(links[0].answer().await, Some((0, true)));

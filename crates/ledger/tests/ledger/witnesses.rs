@@ -30,7 +30,7 @@ impl Owner {
     async fn cut_off_from(cluster: &Cluster, members: &[usize]) -> Self {
         let writer = cluster.create("a").await;
         members.iter().for_each(|&member| cluster.net.cut("owner", &cluster.members[member].name));
-        let client = cluster.connect(Role::Enclave, "owner", ClientConfig::default());
+        let client = cluster.owner_at("owner");
         sleep(millis(200)).await;
         Self { writer, pipe: Tended::new(&client), _client: client }
     }
@@ -437,7 +437,7 @@ async fn every_anchor_stays_locked_for_its_time_though_the_replicas_are_emptied_
         cluster.start(member).await;
         until(|| cluster.status(member, 0).state == ReplicaState::Follower).await;
         let status = cluster.client.group_status(0).await;
-        let objection = status.may_stop(&cluster.members[(member + 1) % 3].name).unwrap_err();
+        let objection = status.may_stop(&[&cluster.members[(member + 1) % 3].name]).unwrap_err();
         assert!(objection.contains("still copying"), "{objection}");
         cluster.cut_power(member, Loss::All);
         cluster.start(member).await;
@@ -516,7 +516,7 @@ async fn a_replacement_with_no_room_for_copies_holds_up_its_peers_only_while_the
     cluster.start(member).await;
     for (time, is_copying) in [(35, true), (25, false)] {
         write_for(time).await;
-        let objection = cluster.client.group_status(0).await.may_stop(&cluster.members[other].name);
+        let objection = cluster.client.group_status(0).await.may_stop(&[&cluster.members[other].name]);
         assert_eq!(objection.as_ref().is_err_and(|it| it.contains("copying")), is_copying, "{objection:?}");
     }
 }

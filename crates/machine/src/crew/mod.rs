@@ -11,15 +11,18 @@
 //! The crew decides only which thread polls a task. Where there is none, as in the simulator, tokio does.
 #![allow(clippy::disallowed_methods)]
 
+#[cfg(test)]
+mod interleavings;
 mod roster;
 mod spread;
 
 use std::{
     cell::{Cell, OnceCell},
+    convert::Infallible,
     future::poll_fn,
     io, mem,
     sync::{
-        Arc, Once,
+        Arc, MutexGuard, Once,
         atomic::{AtomicU8, Ordering::Relaxed},
     },
     task::{Poll, Waker},
@@ -63,10 +66,7 @@ pub fn runtime_with_crew(builder: &mut Builder, threads: usize) -> io::Result<Ru
 pub async fn in_crew<F: Future<Output: Send> + Send + 'static>(work: F) -> F::Output {
     let Some(crew) = CREW.with(|crew| crew.get().cloned()) else { return work.await };
     crew.started.call_once(|| crew.start().expect("a process can start its threads"));
-    let builder = async_task::Builder::new().metadata(LongFor::default()).propagate_panic(true);
-    let (task, outcome) = builder.spawn(|_| work, move |task| crew.push(task));
-    task.schedule();
-    outcome.await
+    crew.spawn(work).await
 }
 
 /// For how many more polls a task counts as long.
@@ -78,6 +78,36 @@ struct Crew {
     started: Once,
 }
 
+/// How a hand's thread waits. `None` ends the hand, which only a test does.
+trait Waits {
+    fn run<T>(&self, tasks: impl Future<Output = T>) -> T;
+    /// Wakes the tasks whose events come, until `until` is ready.
+    fn hear(&self, until: impl Future<Output = ()>) -> Option<()>;
+    fn rest(&self) -> Option<()>;
+}
+
+struct Runtimes {
+    runtime: Handle,
+    events: Arc<Runtime>,
+}
+
+impl Waits for Runtimes {
+    fn run<T>(&self, tasks: impl Future<Output = T>) -> T {
+        // That gives the tasks a budget, and what they spawn belongs to the runtime.
+        self.runtime.block_on(tasks)
+    }
+
+    fn hear(&self, until: impl Future<Output = ()>) -> Option<()> {
+        self.events.block_on(until);
+        Some(())
+    }
+
+    fn rest(&self) -> Option<()> {
+        thread::park();
+        Some(())
+    }
+}
+
 impl Crew {
     fn adopt_thread(self: &Arc<Self>) {
         CREW.with(|crew| _ = crew.set(self.clone()));
@@ -86,23 +116,39 @@ impl Crew {
     fn start(self: &Arc<Self>) -> io::Result<()> {
         // It has no thread and no task of its own.
         let events = Arc::new(Builder::new_current_thread().enable_io().build()?);
-        let (reactor, hands) = (Reactor::new(events.handle().clone()), self.roster.lock().hands());
+        let (reactor, hands) = (Reactor::new(events.handle().clone()), self.roster().hands());
         for hand in 0..hands {
             let (crew, runtime, events, reactor) =
                 (self.clone(), Handle::current(), events.clone(), reactor.clone());
             thread::Builder::new().name("crew".into()).spawn(move || {
                 crew.adopt_thread();
                 reactor.adopt_thread();
-                crew.work(hand, &runtime, &events)
+                crew.work(hand, &unparker(), &Runtimes { runtime, events })
             })?;
         }
         Ok(())
     }
 
-    fn work(&self, hand: usize, runtime: &Handle, events: &Runtime) -> ! {
-        let waker = unparker();
+    fn roster(&self) -> MutexGuard<'_, Roster<Task>> {
+        #[cfg(test)]
+        interleavings::switch();
+        self.roster.lock()
+    }
+
+    fn spawn<F>(self: Arc<Self>, work: F) -> async_task::Task<F::Output, LongFor>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let builder = async_task::Builder::new().metadata(LongFor::default()).propagate_panic(true);
+        let (task, outcome) = builder.spawn(|_| work, move |task| self.push(task));
+        task.schedule();
+        outcome
+    }
+
+    /// Works until a wait says to stop. `waker` ends a rest.
+    fn work(&self, hand: usize, waker: &Waker, waits: &impl Waits) -> Option<Infallible> {
         let next = |now| {
-            let (step, called) = self.roster.lock().next(hand, &waker, now);
+            let (step, called) = self.roster().next(hand, waker, now);
             called.into_iter().for_each(Waker::wake);
             step
         };
@@ -110,17 +156,16 @@ impl Crew {
         loop {
             match step {
                 Step::Run(task) => {
-                    // That gives the tasks a budget, and what they spawn belongs to the runtime.
-                    step = runtime.block_on(run(task, next));
+                    step = waits.run(run(task, next));
                     continue;
                 }
-                Step::Look => events.block_on(yield_now()),
+                Step::Look => waits.hear(yield_now())?,
                 Step::Watch => {
                     IS_WATCHING.set(true);
-                    events.block_on(poll_fn(|context| self.roster.lock().watch(hand, context.waker())));
+                    waits.hear(poll_fn(|context| self.roster().watch(hand, context.waker())))?;
                     IS_WATCHING.set(false);
                 }
-                Step::Rest => thread::park(),
+                Step::Rest => waits.rest()?,
             }
             step = next(Instant::now());
         }
@@ -128,19 +173,19 @@ impl Crew {
 
     /// Has up to `helpers` other hands run `help`, ahead of any task.
     fn call_for_help(&self, helpers: usize, help: impl FnOnce() + Clone + Send + 'static) {
-        let others = self.roster.lock().hands() - 1;
+        let others = self.roster().hands() - 1;
         for help in std::iter::repeat_n(help, helpers.min(others)) {
             let builder = async_task::Builder::new().metadata(LongFor::default());
             let (task, outcome) = builder.spawn(|_| async { help() }, drop::<Task>);
             outcome.detach();
-            let called = self.roster.lock().push_urgent(task, Instant::now());
+            let called = self.roster().push_urgent(task, Instant::now());
             called.into_iter().for_each(Waker::wake);
         }
     }
 
     fn push(&self, task: Task) {
         let is_long = task.metadata().load(Relaxed) > 0;
-        let called = self.roster.lock().push(task, is_long, IS_WATCHING.get(), Instant::now());
+        let called = self.roster().push(task, is_long, IS_WATCHING.get(), Instant::now());
         called.into_iter().for_each(Waker::wake);
     }
 }

@@ -71,6 +71,10 @@ impl MemoryDisk {
             return Ok(node);
         }
         let state = self.folder_step(path)?;
+        // As on btrfs, where names count too.
+        if state.quota_bytes.is_some_and(|quota| state.root.used_bytes() >= quota) {
+            return Err(Errno::DQUOT.into());
+        }
         let (folder, name) = state.root.parent(path)?;
         let mut folder = folder.lock();
         if !folder.visible.contains_key(&name) {

@@ -128,7 +128,7 @@ impl MemoryDisk {
         self.0.lock().capacity_bytes = bytes.unwrap_or(ROOMY_BYTES);
     }
 
-    /// Like a user's quota: writes past it fail with `QuotaExceeded`, while [`crate::Disk::space`] still shows room.
+    /// Like a user's quota: writes past it, and new names at it, fail with `QuotaExceeded`, while [`crate::Disk::space`] still shows room.
     pub fn set_quota(&self, bytes: Option<u64>) {
         self.0.lock().quota_bytes = bytes;
     }

@@ -15,6 +15,7 @@ use std::{
 use bytes::Bytes;
 use keelbox_chain::{Generation, Head, SegmentId, TenantId, TenantName};
 use keelbox_commit::Ranges;
+use keelbox_seal::TenantKey;
 use keelbox_store::{Buffered, Chunk, Error, Extent, Faults, Folder, ScrubCursor, SetAside};
 use parking_lot::Mutex;
 use tokio::{
@@ -38,7 +39,8 @@ pub(crate) struct Copy {
     pub(super) host: Arc<Host>,
     pub tenant: TenantId,
     pub name: TenantName,
-    pub sealed_key: Bytes,
+    /// The tenant's first key, as the log has it.
+    sealed_key: Bytes,
     pub folder: Folder,
     pub(super) bulk_threads: Threads,
     pub(super) unreadable_at: Mutex<Option<ScrubCursor>>,
@@ -104,7 +106,7 @@ impl State {
 }
 
 impl Copy {
-    pub(super) fn new(host: &Arc<Host>, head: &Head, folder: Folder) -> Arc<Self> {
+    pub(super) fn new(host: &Arc<Host>, head: &Head, key: &TenantKey) -> Arc<Self> {
         host.note_change(&head.descriptor().name, head.tenant());
         let state = State {
             head: head.clone(),
@@ -122,9 +124,9 @@ impl Copy {
         Arc::new(Self {
             host: host.clone(),
             tenant: head.tenant(),
-            sealed_key: head.descriptor().sealed_key.clone(),
+            sealed_key: host.keys.seal_for_log(&host.machine, head, &key.without_later()),
             name: head.descriptor().name.clone(),
-            folder,
+            folder: host.log.store().folder(&head.descriptor().name, head.tenant(), key),
             bulk_threads: Threads::default(),
             unreadable_at: Mutex::default(),
             write_waits: Notify::new(),
@@ -132,7 +134,19 @@ impl Copy {
         })
     }
 
+    /// What the log keeps with the commits of `head`'s generation. `None` if this host lacks their key.
+    pub(super) fn key_for_log(&self, head: &Head) -> Option<Bytes> {
+        if head.descriptor().later_key().is_none() {
+            return Some(self.sealed_key.clone());
+        }
+        Some(self.host.keys.seal_for_log(&self.host.machine, head, &self.host.key_of(head).ok()?))
+    }
+
     pub(super) fn learn(self: &Arc<Self>, head: &Head) {
+        if head.descriptor().later_key().is_some() {
+            // The folder learns the keys of each handle.
+            drop(self.host.folder(head));
+        }
         let mut state = self.state.lock();
         let (known, seen) = (state.head.rank(), head.rank());
         if seen < known {

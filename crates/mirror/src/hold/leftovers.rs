@@ -16,7 +16,7 @@ use keelbox_machine::{
     planted::{self, Bug},
 };
 use keelbox_seal::Label;
-use keelbox_store::{Error, Store};
+use keelbox_store::{Error, Folder, SetAside, Store};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -65,6 +65,9 @@ pub enum Reason {
     Disk(String),
     #[error("a restore has stored it, and has not ended")]
     Restoring,
+    /// Level 9.
+    #[error("this host does not have the tenant's key, and so cannot tell what its copy holds")]
+    NoKey,
 }
 
 impl From<Error> for Reason {
@@ -146,11 +149,12 @@ impl Leftovers {
     }
 
     async fn pursue(self: Arc<Self>, name: TenantName, tenant: TenantId, case: Arc<Case>) {
-        let (mut retry, mut since) = (RETRY, Instant::now());
+        let (mut retry, mut since, mut feared_since) = (RETRY, Instant::now(), None);
         // A replay would bring back what was removed before it.
         self.host.log.first_replay().await;
         loop {
             case.changed.notified().now_or_never();
+            let awaits_examination = self.host.unexamined.lock().contains(&name);
             let cleared = match self.is_abandoned(&name, tenant, &mut since).await {
                 Ok(true) if self.is_being_mended(&name, tenant) => Err(Reason::FolderInUse),
                 Ok(true) => self.destroy(&name, tenant).await,
@@ -165,7 +169,12 @@ impl Leftovers {
                 (*case.kept.lock(), retry, since) = (None, RETRY, Instant::now());
                 continue;
             };
-            if since.elapsed() >= REPORTED_AFTER {
+            // A head may only have come after the read, and a segment may only be waiting for its examination.
+            let is_fear = reason == Reason::LostHead && self.host.heads.seen.lost_named(&name).is_empty();
+            feared_since =
+                (is_fear && !awaits_examination).then(|| feared_since.unwrap_or_else(Instant::now));
+            let is_lasting = |since: Instant| since.elapsed() >= REPORTED_AFTER;
+            if is_lasting(since) && (!is_fear || feared_since.is_some_and(is_lasting)) {
                 let bytes = self.bytes(&name, tenant).await.ok().flatten().unwrap_or(0);
                 let leftover = Leftover { name: name.clone(), tenant, bytes, reason: reason.clone() };
                 if case.kept.lock().replace(leftover).is_none_or(|before| before.reason != reason) {
@@ -258,7 +267,13 @@ impl Leftovers {
                 head => head?,
             },
         };
-        let copy = self.holder.learn_quietly(&head).ok_or(Reason::LostHead)?;
+        let Some(copy) = self.holder.learn_quietly(&head) else {
+            return if self.host.keys_for_reading(&head).is_ok() {
+                Err(Reason::LostHead)
+            } else {
+                self.clear_unreadable(&head, case).await
+            };
+        };
         let unexamined = if head.is_deleted() { None } else { self.last_unexamined(&copy, case).await? };
         let is_restoring = !head.is_deleted() && self.clear_restores(&copy, &head, unexamined, case).await?;
         if !self.host.keeps(&head) {
@@ -277,6 +292,27 @@ impl Leftovers {
         }
     }
 
+    /// Without its key a copy cannot be examined, so it stays if it may have commits, until the tenant is deleted or an operator
+    /// gives it up.
+    async fn clear_unreadable(self: &Arc<Self>, head: &Head, case: &Case) -> Result<(), Reason> {
+        if self.host.keeps(head) {
+            return Err(Reason::NoKey);
+        }
+        let (newest, generation) = (self.newest_to_remove(head, case).await?, head.generation().number);
+        let segments = self.all_segments(head).await?;
+        if segments.iter().any(|it| it.generation > newest) {
+            return Err(Reason::Ahead);
+        }
+        let may_have_commits = newest == generation && !segments.iter().all(|it| it.is_of_restore());
+        if may_have_commits && !planted::is_on(Bug::UnnamedCopyIsNeedless) {
+            return Err(Reason::NoKey);
+        }
+        let folder = self.host.log.store().folder_without_key(&head.descriptor().name, head.tenant());
+        let (aside, mark) = (folder.clone(), self.host.machine.random());
+        let files = self.host.machine.blocking(move || aside.set_aside(newest, mark)).await?;
+        self.discard_unless_moved(folder, files, head).await
+    }
+
     /// The newest generation with a segment that is unexamined, and not given up. Its commits may need any earlier segment.
     async fn last_unexamined(&self, copy: &Copy, case: &Case) -> Result<Option<u64>, Error> {
         let (host, folder) = (self.host.clone(), copy.folder.clone());
@@ -293,21 +329,34 @@ impl Leftovers {
     }
 
     async fn remove_copy(self: &Arc<Self>, copy: &Arc<Copy>, head: &Head, case: &Case) -> Result<(), Reason> {
+        let files = copy.set_aside(self.newest_to_remove(head, case).await?).await?;
+        self.discard_unless_moved(copy.folder.clone(), files, head).await
+    }
+
+    /// Proves that the copy is needless, if it has no segment of a later generation than the result.
+    async fn newest_to_remove(self: &Arc<Self>, head: &Head, case: &Case) -> Result<u64, Reason> {
         self.prove_needless(head).await?;
-        let newest = match head.generation().number {
+        Ok(match head.generation().number {
             _ if head.is_deleted() => u64::MAX,
             _ if self.is_discarded(head, case).await? => u64::MAX - 1,
             // A restore stores the next generation ahead of its fence, which may give this host a copy.
             generation => generation,
-        };
-        let files = copy.set_aside(newest).await?.ok_or(Reason::Ahead)?;
+        })
+    }
+
+    async fn discard_unless_moved(
+        &self,
+        folder: Folder,
+        files: Option<SetAside>,
+        head: &Head,
+    ) -> Result<(), Reason> {
+        let files = files.ok_or(Reason::Ahead)?;
         // A clone on this disk may have been given the tenant meanwhile. Nothing follows a tombstone.
         if !head.is_deleted()
-            && self.read_head(&copy.name, copy.tenant).await?.generation() != head.generation()
+            && self.read_head(&head.descriptor().name, head.tenant()).await?.generation() != head.generation()
         {
             return Err(Reason::HoldersNotWhole);
         }
-        let folder = copy.folder.clone();
         Ok(self.host.machine.blocking(move || folder.discard(files)).await?)
     }
 
@@ -318,7 +367,7 @@ impl Leftovers {
     }
 
     async fn all_segments(&self, head: &Head) -> Result<BTreeSet<SegmentId>, Error> {
-        let Some(folder) = self.host.folder(head) else { return Ok(BTreeSet::new()) };
+        let folder = self.host.log.store().folder_without_key(&head.descriptor().name, head.tenant());
         self.host.machine.blocking(move || folder.strays(u64::MAX, &[])).await
     }
 
@@ -387,6 +436,8 @@ impl Leftovers {
         if is_labelled && !is_due {
             return Ok(());
         }
+        // Another host's young tenants may be only in its log.
+        found.extend(self.host.log.locked().into_keys().filter(|_| !is_labelled));
         let (mut copies, mut is_clean) = (found.clone(), is_settled);
         for name in store.tenants()? {
             for tenant in store.ids(&name)? {

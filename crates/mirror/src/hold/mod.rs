@@ -73,7 +73,7 @@ impl Holder {
         let mut copies = self.copies.lock();
         let copy = match copies.get(head.tenant()) {
             Some(copy) => copy,
-            None => Copy::new(&self.host, head, self.host.folder(head)?),
+            None => Copy::new(&self.host, head, &self.host.keys_for_reading(head).ok()?),
         };
         // Under the lock of the table, so that a copy is not dropped from it just as it is wanted again.
         copy.learn(head);

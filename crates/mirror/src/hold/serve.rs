@@ -42,9 +42,12 @@ impl Holder {
     }
 
     async fn answer_in_turn(self: Arc<Self>, request: Request) -> Response {
-        if let Request::Put { chunks, is_refill: true, .. } = &request {
-            self.host.incoming.take(chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum()).await;
-        }
+        let _turn = match &request {
+            Request::Put { chunks, is_refill: true, .. } => {
+                Some(self.host.turn_to_take(chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum()).await)
+            }
+            _ => None,
+        };
         let copy = match &request {
             Request::Put { ticket, .. } => self.tickets.lock().get(ticket).cloned(),
             Request::Read { head, .. } | Request::Seed { head, .. } | Request::Unseed { head, .. } => {

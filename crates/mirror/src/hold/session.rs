@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use keelbox_store::Persister;
 
@@ -21,7 +22,8 @@ pub(crate) struct Session {
     link: Arc<PairLink>,
     /// Until the log has been replayed, the orders that wait for that. An owner has a bounded number under way.
     early: Option<Vec<Order>>,
-    copies: BTreeMap<Ticket, Arc<Copy>>,
+    /// Each with its generation's key for the log.
+    copies: BTreeMap<Ticket, (Arc<Copy>, Bytes)>,
     /// The copies that have been given work since it was last started.
     touched: Vec<Arc<Copy>>,
     persister: Persister<(Arc<Copy>, Ticket, Span)>,
@@ -92,24 +94,26 @@ impl Session {
                     self.link.outbox.tell(Notice::Detached(ticket, FAILING.to_owned()));
                     return None;
                 }
+                let Some(sealed_key) = copy.key_for_log(&head) else {
+                    self.link.outbox.tell(Notice::Detached(ticket, keelbox_seal::Error::NoBox.to_string()));
+                    return None;
+                };
                 copy.attach(&head, claim, keep).then_some(())?;
                 self.holder.tickets.lock().insert(ticket, copy.clone());
-                self.copies.insert(ticket, copy.clone());
+                self.copies.insert(ticket, (copy.clone(), sealed_key));
                 Some(copy)
             }
             Order::Put(ticket, chunk) => {
-                let copy = self.copies.get(&ticket)?.clone();
+                let (copy, sealed_key) = self.copies.get(&ticket)?;
                 // Until the comparison is done, a put must wait behind whatever else is queued for the folder.
                 if !copy.is_compared(ticket) {
                     copy.queue_put(ticket, chunk);
-                    return Some(copy);
+                    return Some(copy.clone());
                 }
                 let span = span(&chunk);
                 self.least_linger = self.least_linger.min(self.linger);
                 match copy.accept(ticket, chunk) {
-                    Ok(buffered) => {
-                        self.persister.push(buffered, &copy.sealed_key, (copy.clone(), ticket, span))
-                    }
+                    Ok(buffered) => self.persister.push(buffered, sealed_key, (copy.clone(), ticket, span)),
                     Err(error) => copy.fault(&error),
                 }
                 None
@@ -118,16 +122,18 @@ impl Session {
                 self.linger = linger;
                 None
             }
-            Order::Remove(ticket, segments) => {
-                self.copies.get(&ticket).inspect(|copy| copy.queue_removal(ticket, segments)).cloned()
-            }
+            Order::Remove(ticket, segments) => self
+                .copies
+                .get(&ticket)
+                .map(|it| it.0.clone())
+                .inspect(|copy| copy.queue_removal(ticket, segments)),
             Order::Hurry(ticket) => {
-                self.copies.get(&ticket)?.write_waits.notify_one();
+                self.copies.get(&ticket)?.0.write_waits.notify_one();
                 None
             }
             Order::Detach(ticket) => {
                 self.holder.tickets.lock().remove(&ticket);
-                self.copies.remove(&ticket)?.detach(ticket, "the owner has let go");
+                self.copies.remove(&ticket)?.0.detach(ticket, "the owner has let go");
                 None
             }
         }

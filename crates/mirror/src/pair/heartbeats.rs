@@ -24,6 +24,13 @@ impl Heartbeats {
 
     /// The next heartbeat. An error means that the link has ended, which alone says nothing of the neighbour's port.
     pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        self.next_extended::<T, ()>().await.map(|(heartbeat, _)| heartbeat)
+    }
+
+    /// The same, with what a later level has put behind it.
+    pub async fn next_extended<T: DeserializeOwned, U: DeserializeOwned>(
+        &mut self,
+    ) -> io::Result<(T, Option<U>)> {
         loop {
             tokio::select! {
                 biased;
@@ -31,7 +38,8 @@ impl Heartbeats {
                 _ = self.news.changed() => {}
             }
             if let Some(news) = &*self.news.borrow_and_update() {
-                return postcard::from_bytes(news).map_err(io::Error::other);
+                let (heartbeat, rest) = postcard::take_from_bytes(news).map_err(io::Error::other)?;
+                return Ok((heartbeat, postcard::from_bytes(rest).ok()));
             }
         }
     }

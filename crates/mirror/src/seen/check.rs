@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
-use keelbox_chain::{Head, Lineage, Record, TenantName};
+use keelbox_chain::{Head, HostName, Lineage, Record, TenantName};
 use keelbox_ledger_client::HistoryError;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -59,6 +59,17 @@ impl Seen {
         Check { name: name.clone(), number: table.checks_begun, tenants: tenants.collect() }
     }
 
+    /// For each name in order, the fence that the ledger is likeliest to list for `host`.
+    fn fences_naming(&self, host: &HostName) -> Vec<Record> {
+        let table = self.table.lock();
+        let newest = table.names.values().filter_map(|named| {
+            named.branches().map(Lineage::head).max_by_key(|head| (!head.is_deleted(), head.rank()))
+        });
+        let names_it =
+            |head: &&Head| head.descriptor().holders().chain(&head.descriptor().former).any(|it| it == host);
+        newest.filter(names_it).map(|head| head.fence.clone()).collect()
+    }
+
     /// Takes the ledger's word that `end` has dealt with `seen`.
     fn settle(&self, seen: &Head, end: &Lineage) {
         let mut table = self.table.lock();
@@ -97,14 +108,30 @@ impl Mirrors {
     pub async fn check_group(&self, group: usize) {
         self.host.check_group(group).await;
     }
+
+    /// Passes on the heads of a group that name this host, as they come. They are not checked.
+    pub async fn visit_heads(&self, group: usize, visit: impl FnMut(Head)) {
+        self.host.visit_heads(group, visit).await;
+    }
 }
 
 impl Host {
     /// Reads a name's head, and checks the heads that were seen under that name.
     pub async fn read_head(&self, name: &TenantName) -> Reading {
         let check = self.heads.seen.begin_check(name);
-        let head = self.ledger.head(name).await;
+        let head = self.read_checked(&check).await;
         self.judge(check, head).await
+    }
+
+    async fn read_checked(&self, check: &Check) -> Option<Head> {
+        let heads = check.tenants.iter().flat_map(|branches| branches.iter()).map(Lineage::head);
+        self.ledger.head_knowing(&check.name, heads.map(|head| head.fence.clone()).collect()).await
+    }
+
+    async fn visit_heads(&self, group: usize, visit: impl FnMut(Head)) {
+        let mut known = self.heads.seen.fences_naming(&self.me.host);
+        known.retain(|it| it.fence().is_some_and(|it| self.ledger.group_of(&it.descriptor.name) == group));
+        self.ledger.visit_heads_of(group, &self.me.host, &known, visit).await;
     }
 
     async fn judge(&self, check: Check, head: Option<Head>) -> Reading {
@@ -184,12 +211,12 @@ impl Host {
             return;
         }
         let checks: Vec<_> = names.iter().map(|name| seen.begin_check(name)).collect();
-        let held = self.ledger.heads_of(group, &self.me.host).await;
-        let held: BTreeMap<_, _> = held.iter().map(|head| (&head.descriptor().name, head)).collect();
+        let mut held = BTreeMap::new();
+        self.visit_heads(group, |head| drop(held.insert(head.descriptor().name.clone(), head))).await;
         let judge = |check: Check| {
-            let head = held.get(&check.name).copied().cloned();
+            let head = held.get(&check.name).cloned();
             async move {
-                let head = if head.is_some() { head } else { self.ledger.head(&check.name).await };
+                let head = if head.is_some() { head } else { self.read_checked(&check).await };
                 self.judge(check, head).await;
             }
         };

@@ -5,8 +5,8 @@
 //! entry = postcard(bytes(postcard(head, earlier generations, mac)))  |  postcard(bytes(0  mac  postcard(memo)))
 //! ```
 //!
-//! An entry replaces the earlier ones that it descends from, and inherits their generations. Each has a MAC under the
-//! tenant's key, so the host can withhold or replay a head that was published, and cannot make one up. Format 1 has no
+//! An entry replaces the earlier ones that it descends from, and inherits their generations. Each has a [MAC](Keyring::tag_published),
+//! so the host can withhold or replay a head that was published, and cannot make one up. Format 1 has no
 //! earlier generations. From level 8 on, a [`Memo`] goes with each sync. No head begins with a 0, so older readers skip it.
 //!
 //! A head outlives the process once it is written, so no write waits for a sync. A fresh file takes the writes at once, as
@@ -25,10 +25,10 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Head, HostName, Lineage, Milestone, TenantId};
+use keelbox_chain::{Head, Lineage, Milestone, TenantId};
 use keelbox_ledger_client::Client;
-use keelbox_machine::{File, Machine, Open, level::Level};
-use keelbox_seal::{FleetKey, HostKey};
+use keelbox_machine::{File, Machine, Open, is_fault, level::Level};
+use keelbox_seal::{HostKey, Keyring};
 use keelbox_store::Store;
 use parking_lot::Mutex;
 use tokio::{
@@ -56,7 +56,7 @@ const SYNC_GAP: Duration = Duration::from_secs(2);
 pub struct HeadsFile {
     pub seen: Seen,
     machine: Machine,
-    keys: FleetKey,
+    keys: Keyring,
     store: Store,
     /// `None` until this process has written a file of its own, and after any failure.
     open: Mutex<Option<Appending>>,
@@ -98,7 +98,7 @@ struct Appending {
 
 impl HeadsFile {
     /// No I/O.
-    pub fn new(store: Store, keys: FleetKey) -> Arc<Self> {
+    pub fn new(store: Store, keys: Keyring) -> Arc<Self> {
         Arc::new(Self {
             seen: Seen::default(),
             machine: store.machine().clone(),
@@ -118,8 +118,8 @@ impl HeadsFile {
         })
     }
 
-    pub(crate) fn keep_memos_of(&self, ledger: &Client, host: &HostName) {
-        self.memos.get_or_init(|| (ledger.clone(), self.keys.host_key("keelbox memo key v1", host)));
+    pub(crate) fn keep_memos_of(&self, ledger: &Client) {
+        self.memos.get_or_init(|| (ledger.clone(), self.keys.own_key("keelbox memo key v1")));
     }
 
     /// Blocking. Reads what an earlier process saved.
@@ -157,6 +157,7 @@ impl HeadsFile {
         for (lineage, mac) in heads {
             if self.mac(&lineage).is_some_and(|right| right == mac) {
                 self.machine.levels.hear_at_least(lineage.head().fence.level());
+                self.keys.note_published(lineage.head());
                 self.seen.table.lock().merge(lineage);
             }
         }
@@ -240,7 +241,7 @@ impl HeadsFile {
         }
     }
 
-    /// Blocking. Makes each fence durable that has given `tenant` a holder, before its copy counts. A ledger that is forced
+    /// Blocking. Makes each fence durable that has given `tenant` a holder or a key, before its copy counts. A ledger that is forced
     /// to go on without that fence does not know the new holders, so nobody would ask them for their commits.
     pub fn save_new_holders(&self, tenant: TenantId) -> io::Result<()> {
         if !self.seen.table.lock().unsaved_holders.contains_key(&tenant) {
@@ -331,14 +332,20 @@ impl HeadsFile {
     fn begin_file(&self, bytes: &[u8]) -> io::Result<Appending> {
         let (disk, dir, len) = (&self.machine.disk, self.store.disk_dir(), bytes.len() as u64);
         disk.create_dir(dir)?;
-        let file = self.store.headroom().create(|| disk.open(&dir.join(FRESH_NAME), Open::OrCreate))?;
+        let path = dir.join(FRESH_NAME);
+        // No save has relied on it, so one that cannot be read is given up, as after a power cut.
+        if contents_of(&self.store, &path).is_err_and(|error| is_fault(&error)) {
+            disk.remove(&path)?;
+        }
+        let headroom = self.store.headroom();
+        let file = headroom.insist_on_creating(|| headroom.create(|| disk.open(&path, Open::OrCreate)))?;
         // It may hold a predecessor's last heads, so it is never empty in between.
         self.write_at(&*file, bytes, 0)?;
         file.truncate(len)?;
         self.begun.notify_one();
         let max_len = 2 * len + GROWTH_BYTES;
         // That is what this file grows by, and the next one starts with.
-        self.store.headroom().keep_room_for_heads(max_len);
+        headroom.keep_room_for_heads(max_len);
         Ok(Appending { file, len, max_len, is_fresh: true, memo: Memo::default() })
     }
 
@@ -387,10 +394,10 @@ impl HeadsFile {
         self.are_of_another_fleet(found.iter().map(|it| &it.0))
     }
 
-    /// Whether some are well signed, and this fleet's key opens none.
+    /// Whether some are well signed, and this fleet has made none of their keys.
     fn are_of_another_fleet<'a>(&self, found: impl Iterator<Item = &'a Lineage> + Clone) -> bool {
         let mut heads = found.map(Lineage::head);
-        heads.clone().all(|head| self.keys.key_of(head).is_err()) && heads.any(|head| head.verify().is_ok())
+        heads.clone().all(|head| !self.keys.is_of_fleet(head)) && heads.any(|head| head.verify().is_ok())
     }
 
     /// A full disk still acknowledges deletes, so it must remember them too.
@@ -407,13 +414,12 @@ impl HeadsFile {
 
     fn mac(&self, lineage: &Lineage) -> Option<[u8; 32]> {
         let head = lineage.head();
-        let key = self.keys.key_of(head).ok()?;
         // The fence's hash covers the generations that it names, so an entry of format 1 needs no other MAC.
         let mut message = [head.fence.hash().0, head.last.hash().0].concat();
         if *lineage != Lineage::of(head) {
             message = postcard::to_extend(lineage, message).expect("a lineage can be encoded");
         }
-        Some(key.derive("keelbox published head v1", &message))
+        self.keys.tag_published(head, &message)
     }
 }
 

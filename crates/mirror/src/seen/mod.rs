@@ -62,7 +62,7 @@ struct Table {
     /// Names that a check has begun to refuse, until the enclave takes them.
     disputed: BTreeSet<TenantName>,
     checks_begun: u64,
-    /// How many of the fences that were noted have given a tenant a holder that it did not have.
+    /// How many of the fences that were noted have given a tenant a holder or a key that it did not have.
     new_holders: u64,
     /// That count as of each tenant's last such fence, until it is durable.
     unsaved_holders: BTreeMap<TenantId, u64>,
@@ -113,11 +113,12 @@ impl Table {
         true
     }
 
-    /// A creation does too: without that fence, nobody could name the tenant or open its commits.
+    /// A creation does too: without that fence, nobody could name the tenant or open its commits. Nor could they without a rekey's.
     fn adds_holder(&self, head: &Head) -> bool {
         let names_all = |known: &Head| {
             known.generation() == head.generation()
-                || head.descriptor().holders().all(|new| known.descriptor().holders().any(|it| it == new))
+                || known.descriptor().later_key() == head.descriptor().later_key()
+                    && head.descriptor().holders().all(|new| known.descriptor().holders().any(|it| it == new))
         };
         let known = self.branches(&head.descriptor().name, head.tenant());
         !known.iter().map(Lineage::head).any(names_all)

@@ -155,12 +155,12 @@ impl Shipment {
                 peer.room_in_turn(&mut turn, Rank { need, done_by }, bytes as u32).right_future()
             };
             let Some(room) = self.in_line(index, ticket, need, room).await else { continue };
-            if is_refill {
-                self.host.outgoing.take(bytes).await;
-            }
+            let at_disk = if is_refill { Some(self.host.turn_to_give(bytes).await) } else { None };
             let folder = self.folder.clone();
-            let mut read =
-                pin!(self.host.machine.blocking(move || folder.read(segment, gap.start, bytes as usize)));
+            let mut read = pin!(self.host.machine.blocking(move || {
+                let _turn = at_disk;
+                folder.read(segment, gap.start, bytes as usize)
+            }));
             let in_time = timeout(READING_TURN, &mut read).await;
             turn.take_if(|_| !matches!(in_time, Ok(Ok(_))));
             match if let Ok(outcome) = in_time { outcome } else { read.await } {

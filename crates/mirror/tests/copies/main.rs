@@ -13,7 +13,7 @@ use keelbox_machine::{
 };
 use keelbox_mirror::HealError;
 use keelbox_region::{Config, Error, Store, Want};
-use keelbox_seal::{FleetKey, TenantKey};
+use keelbox_seal::{Keyring, TenantKey};
 use support::{DISK, Fleet, KEY, TENANT, Writer, name};
 use tokio::time::sleep;
 
@@ -347,14 +347,15 @@ async fn a_mirror_that_is_always_a_little_behind_counts_but_is_not_level_at_the_
 #[test]
 fn a_journal_of_version_1_replays() {
     let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/journal-1");
-    let (keys, version, journal): (FleetKey, Version, Vec<u8>) =
+    let (keys, version, journal): ([u8; 32], Version, Vec<u8>) =
         postcard::from_bytes(&std::fs::read(golden).unwrap()).unwrap();
     let machine = MemoryDisk::new(0).machine();
     machine.disk.create_dir(Path::new("/disk/journal")).unwrap();
     machine.disk.open(Path::new("/disk/journal/any"), Open::OrCreate).unwrap().write_at(&journal, 0).unwrap();
     let store = Store::new(machine.clone(), Path::new(DISK), Config::default());
     store.check_space();
-    keelbox_store::Log::new(store.files(), keys, Default::default()).replay_into_folders();
+    keelbox_store::Log::new(store.files(), Keyring::from_bytes(keys, "host"), Default::default())
+        .replay_into_folders();
     let folder = store.folder(&"tenant".parse().unwrap(), TENANT, &TenantKey::from_bytes(KEY));
     assert_eq!(version.number, 50);
     folder.open(&version).unwrap().verify_all().unwrap();

@@ -155,7 +155,7 @@ impl Fleet {
         let (authority, key, id) = (Authority::generate(&machine), TenantKey::from_bytes(KEY), TENANT);
         let descriptor = Descriptor {
             name: "tenant".parse().unwrap(),
-            sealed_key: authority.fleet_key().seal_key(&machine, id, &key),
+            sealed_key: authority.keyring("any").seal_key(&machine, id, &key),
             sealed_secret: Bytes::new(),
             public_key: key.signing_key().public_key(),
             quota_bytes: u64::MAX,
@@ -207,7 +207,7 @@ impl Fleet {
         let store = Store::new(machine.clone(), Path::new(DISK), self.config.clone());
         store.check_space();
         let folder = store.folder(&self.head.descriptor().name, self.head.tenant(), &self.key);
-        let (keys, mut registry) = (self.authority.fleet_key().clone(), Registry::default());
+        let (keys, mut registry) = (self.authority.keyring(owner(host).host.as_str()), Registry::default());
         let me = owner(host);
         let log = Log::new(store.files(), keys.clone(), me.run);
         let mirrors =
@@ -240,7 +240,7 @@ impl Fleet {
     /// Starts another tenant on host 0, which is never anchored.
     pub fn begin_neighbour(&self) -> Writer {
         let (id, owner) = (TenantId([8; 16]), self.host(0));
-        let sealed_key = self.authority.fleet_key().seal_key(&Machine::os(), id, &self.key);
+        let sealed_key = self.authority.keyring("any").seal_key(&Machine::os(), id, &self.key);
         let descriptor =
             Descriptor { name: "neighbour".parse().unwrap(), sealed_key, ..self.head.descriptor().clone() };
         let head = Head::start(Record::create(id, descriptor, [0; 16], &self.key.signing_key())).unwrap();
@@ -285,7 +285,7 @@ impl Fleet {
     }
 
     pub fn replayer(&self) -> impl Fn(&MemoryDisk) -> Store + use<> {
-        let (config, keys) = (self.config.clone(), self.authority.fleet_key().clone());
+        let (config, keys) = (self.config.clone(), self.authority.keyring("any"));
         move |disk| {
             let store = Store::new(disk.machine(), Path::new(DISK), config.clone());
             store.check_space();

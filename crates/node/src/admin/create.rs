@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelbox_chain::{HostName, TenantName};
+use keelbox_chain::{HostName, TenantLimits, TenantName};
 use keelbox_enclave::{
     Enclave, Error,
     admin::{Creation, Outcome, Recall, RequestId},
@@ -19,6 +19,7 @@ pub(super) async fn create(
     caller: &Caller,
     creation: &Creation,
     request: Option<RequestId>,
+    limits: TenantLimits,
 ) -> Result<(), Error> {
     let (mirrors, counted) = admit(placer, creation).await?;
     let (Creation { name, after, secret, quota_bytes, .. }, enclave) = (creation, placer.enclave());
@@ -27,7 +28,9 @@ pub(super) async fn create(
     if ledger.heard_time(ledger.group_of(name)).age() > FRESH_TIME {
         ledger.head(name).await;
     }
-    let fence = enclave.new_tenant(name, secret, *quota_bytes, mirrors, caller.label().as_ref(), mark);
+    let fence = enclave
+        .new_tenant(name, secret, (*quota_bytes, limits), mirrors, caller.label().as_ref(), mark)
+        .await?;
     enclave.publish_after(*after, name, fence).await?;
     drop(counted);
     enclave.env().save_creations().await?;
@@ -82,8 +85,7 @@ pub(super) async fn recall(
         return Err(Error::try_again("another generation owns the tenant"));
     }
     let descriptor = head.descriptor();
-    let secret =
-        enclave.env().keys.unseal_secret(head.tenant(), &descriptor.sealed_secret).map_err(unsealable)?;
+    let secret = enclave.env().keys.secret_of(&head).map_err(unsealable)?;
     // The time last heard would not do, since the host can keep that old.
     let is_callers = offered.iter().any(|it| secret.matches(it.as_str().as_bytes()))
         || descriptor.has_first_secret()

@@ -40,7 +40,7 @@ pub(super) async fn verify(env: &Env, head: Head, unread: Option<Unread>) -> Res
 }
 
 async fn read_on(env: &Env, folder: Folder, mut unread: Unread) -> Result<Outcome, RegionError> {
-    let (began, mut read_bytes) = (Instant::now(), 0);
+    let (began, mut read_bytes, mut last_bytes) = (Instant::now(), 0, 0);
     while began.elapsed() < STEP {
         let files = folder.files();
         let read = move || {
@@ -53,8 +53,9 @@ async fn read_on(env: &Env, folder: Folder, mut unread: Unread) -> Result<Outcom
             files.scrub_extents(&unread.needs, &mut unread.cursor, PIECE_BYTES, judge).map(|it| (it, unread))
         };
         let piece;
+        let _turn = env.mirrors.turn_to_read(last_bytes).await;
         (piece, unread) = env.machine.blocking(read).await?;
-        env.mirrors.pace_reading(piece.bytes).await;
+        last_bytes = piece.bytes;
         read_bytes += piece.bytes;
         if piece.done {
             return Ok(Outcome::Verified { read_bytes, unread: None });
@@ -78,7 +79,7 @@ async fn open(env: &Env, folder: Folder, head: Head) -> Result<Result<Vec<Extent
 
 fn folder_of(env: &Env, head: &Head) -> Result<Folder, Error> {
     let descriptor = head.descriptor();
-    let key = env.keys.key_of(head).map_err(unsealable)?;
+    let key = env.mirrors.key_of(head).map_err(unsealable)?;
     // The region trusts a version's numbers. A head names its own public key, so that must be the tenant's too.
     if key.signing_key().public_key() != descriptor.public_key || head.verify().is_err() {
         return Err(Error::Refused(format!("that head of {} was not made by this fleet", descriptor.name)));

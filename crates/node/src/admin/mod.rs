@@ -30,6 +30,7 @@ use prometheus_client::registry::Registry;
 use keelbox_enclave::{
     Error,
     admin::{ARCHIVE_SERVICE, BACKUP_SERVICE, ORDERS_SERVICE, RECOVER_SERVICE, RESTORE_SERVICE},
+    unsealable,
 };
 use keelbox_placement::Placer;
 pub(crate) use permit::Caller;
@@ -63,10 +64,6 @@ pub(crate) fn register(placer: &Placer, disk: &Path, services: &mut Services, re
     services.add(ARCHIVE_SERVICE, &[ROLES, &[Role::Archiver]].concat(), move |peer, link| {
         supplier.clone().serve(Caller::new(peer, &link), link)
     });
-}
-
-fn unsealable(error: keelbox_seal::Error) -> Error {
-    Error::Refused(format!("the tenant's sealed keys do not open: {error}"))
 }
 
 fn link_failed(error: std::io::Error) -> Error {

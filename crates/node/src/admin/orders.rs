@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use keelbox_chain::{
-    Credential, Descriptor, FenceKind, Generation, Head, Label, MAX_CREDENTIALS, TenantName,
+    Credential, Descriptor, FenceKind, Generation, Head, Label, MAX_CREDENTIALS, TenantLimits, TenantName,
 };
 use keelbox_ledger_client::Verdict;
-use keelbox_seal::Secret;
+use keelbox_machine::level::Level;
+use keelbox_seal::{MoveOrder, Secret};
 use tokio::time::timeout;
 
 use super::{
@@ -75,15 +76,29 @@ pub(super) async fn obey(
                 env.keys.credential_of(&head, &label).ok_or(Error::WrongSecret)?.map_err(unsealable)?;
             return Ok(Outcome::Secrets(vec![secret]));
         }
+        Order::Lend(head, to) => {
+            tracing::info!(tenant = %head.descriptor().name, %to, by = caller.peer.name, "lending a tenant's key");
+            return env.lend(&head, &to).await.map(Outcome::Lent);
+        }
+        Order::Borrow(head, lent) => env.borrow(&head, lent.as_ref()).await?,
         Order::Inspect(head) => return inspect(env, head).await,
         Order::Verify(head, unread) => return verify(env, head, unread).await,
         Order::Uncopied(host) => return Ok(Outcome::Weight { bytes: env.mirrors.uncopied_bytes(&host) }),
-        Order::Create(creation) => create(&placer, &caller, &creation, None).await?,
-        Order::CreateOnce(creation, request) => create(&placer, &caller, &creation, Some(request)).await?,
+        Order::Create(creation) => create(&placer, &caller, &creation, None, TenantLimits::default()).await?,
+        Order::CreateOnce(creation, request) => {
+            create(&placer, &caller, &creation, Some(request), TenantLimits::default()).await?
+        }
+        Order::CreateLimited(creation, request, limits) => {
+            env.machine.levels.require(Level::NINE).map_err(Error::try_again)?;
+            create(&placer, &caller, &creation, request, limits).await?
+        }
         Order::Vacancy => return Ok(Outcome::Vacancy(placer.vacancy().await)),
         Order::Copies => return Ok(Outcome::Copies(env.edition, env.copies)),
         Order::Recall(asked) => return recall(enclave, &caller, asked).await,
         Order::Amend { name, generation, change, from_outside } => {
+            if matches!(change, Change::Rekey) {
+                env.prepare_rekey(&env.head(&name).await?).await?;
+            }
             if from_outside {
                 amend_from_outside(env, &name, generation, &change, asked_by).await?;
             } else {
@@ -98,13 +113,20 @@ pub(super) async fn obey(
             let _ = timeout(env.limits.stall, tenant.keep_still()).await;
         }
         Order::Room => return Ok(Outcome::Weight { bytes: placer.unbooked_room_bytes() }),
-        Order::Weigh(name) => return Ok(Outcome::Weight { bytes: placer.copy_bytes(&name).await }),
-        Order::MoveHere(name, generation) => {
-            placer.move_here(&name, generation, asked_by).await?;
-            // A refused tenant's owner fences too.
-            enclave.tenant(&name).await?.served().await?;
+        Order::Weigh(name) => {
+            // A young tenant's copy may be only in a log that this host cannot open.
+            let bytes =
+                placer.copy_bytes(&name).await.max(env.log.locked().values().any(|it| *it == name).into());
+            return Ok(Outcome::Weight { bytes });
         }
-        Order::Recheck(names) => return env.recheck(names.as_deref()).await.map(Outcome::Lost),
+        Order::MoveHere(name, generation) => move_here(&placer, &name, generation, None, asked_by).await?,
+        Order::MoveHereBy(name, generation, order) => {
+            move_here(&placer, &name, generation, Some(&order), asked_by).await?
+        }
+        Order::Recheck(names) => {
+            let outcome = if env.mirrors.has_unread_heads() { Outcome::LostAtLeast } else { Outcome::Lost };
+            return Ok(outcome(env.recheck(names.as_deref()).await));
+        }
         Order::Seen(tenants) => {
             let seen = tenants.iter().flat_map(|(name, tenant)| env.mirrors.seen().of_tenant(name, *tenant));
             return Ok(Outcome::Seen(seen.collect()));
@@ -118,7 +140,10 @@ pub(super) async fn obey(
         Order::ReportedBy(keeper) => return Ok(Outcome::Sightings(env.reported_by(&keeper))),
         Order::Reinstate(choice) => env.reinstate(&choice, asked_by).await?,
         Order::ReinstateWithout(choice, withdrawn) => {
-            env.reinstate_without(&withdrawn, &choice, asked_by).await?
+            env.reinstate_without((&withdrawn, false), &choice, asked_by).await?
+        }
+        Order::ReinstateRekeyed(choice, withdrawn) => {
+            env.reinstate_without((&withdrawn, true), &choice, asked_by).await?
         }
         Order::Leftover(tenant) => return Ok(Outcome::Leftover(env.mirrors.leftover_of(tenant).await)),
         Order::Discard(tenant) => {
@@ -129,6 +154,18 @@ pub(super) async fn obey(
         Order::Notice(name) => enclave.take_up(env.head(&name).await?),
     }
     Ok(Outcome::Done)
+}
+
+async fn move_here(
+    placer: &Placer,
+    name: &TenantName,
+    generation: Generation,
+    order: Option<&MoveOrder>,
+    asked_by: Option<&Label>,
+) -> Result<(), Error> {
+    placer.move_here(name, generation, order, asked_by).await?;
+    // A refused tenant's owner fences too.
+    placer.enclave().tenant(name).await?.served().await.map(drop)
 }
 
 async fn report(placer: &Placer, changes: &Changes) -> HostReport {
@@ -164,11 +201,16 @@ fn apply(
     if head.generation() != against {
         return Err(Error::try_again("the tenant has a newer generation"));
     }
-    let seal = |secret| env.keys.seal_secret(&env.machine, head.tenant(), &secret);
+    let seal = |secret| env.keys.seal_secret(&env.machine, head, &secret).map_err(unsealable);
     let (grants, since) = (&mut next.grants, against.number + 1);
     match change.clone() {
-        Change::NewSecret => next.sealed_secret = seal(Secret::generate(&env.machine)),
+        Change::NewSecret => next.sealed_secret = seal(Secret::generate(&env.machine))?,
+        Change::Rekey => drop(env.rekey(head, next, since)?),
         Change::Quota { bytes } => next.quota_bytes = bytes,
+        Change::Limits(change) => {
+            env.machine.levels.require(Level::NINE).map_err(Error::try_again)?;
+            grants.limits = change.applied_to(grants.limits)
+        }
         Change::DeleteAt(mark) if mark != Mark::new(head, head.version()) => {
             return Err(Error::try_again("the tenant has changed since its last point"));
         }
@@ -176,7 +218,7 @@ fn apply(
         Change::Delete | Change::DeleteAt(_)
             if env.keys.secret_of(head).is_ok_and(|it| !it.is_well_formed()) =>
         {
-            next.sealed_secret = seal(Secret::generate(&env.machine))
+            next.sealed_secret = seal(Secret::generate(&env.machine))?
         }
         Change::Delete | Change::DeleteAt(_) => {}
         Change::Suspend => grants.suspended_since = Some(since),
@@ -188,7 +230,7 @@ fn apply(
                     label,
                     is_read_only,
                     since,
-                    sealed_secret: seal(secret),
+                    sealed_secret: seal(secret)?,
                 });
             }
         }
@@ -206,8 +248,10 @@ async fn amend_from_outside(
     change: &Change,
     asked_by: Option<&Label>,
 ) -> Result<(), Error> {
-    let (group, tenant) = (env.ledger.group_of(name), env.undisputed_head(name).await?.tenant());
-    let frozen = env.ledger.bar(group, tenant, generation).await.map_err(Error::try_again)?;
+    let (group, found) = (env.ledger.group_of(name), env.undisputed_head(name).await?);
+    // A host that could not follow it with a fence bars nothing.
+    env.keys.key_of(&found).map_err(unsealable)?;
+    let frozen = env.ledger.bar(group, found.tenant(), generation).await.map_err(Error::try_again)?;
     let head = checked(frozen.ok_or(Error::NoSuchTenant)?)?;
     let mut descriptor = head.descriptor().clone();
     apply(change, env, generation, &head, &mut descriptor)?;

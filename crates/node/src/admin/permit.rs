@@ -34,26 +34,36 @@ pub(super) fn power_for(order: &Order) -> Power {
         | Order::ReportedBy(_)
         | Order::Leftover(_)
         | Order::Notice(_) => Power::Look,
-        Order::Create(creation) | Order::CreateOnce(creation, _) if creation.force => Power::Operate,
-        Order::Create(_) | Order::CreateOnce(..) | Order::Recall(_) => Power::Provision,
+        Order::Create(creation) | Order::CreateOnce(creation, _) | Order::CreateLimited(creation, ..)
+            if creation.force =>
+        {
+            Power::Operate
+        }
+        Order::Create(_) | Order::CreateOnce(..) | Order::CreateLimited(..) | Order::Recall(_) => {
+            Power::Provision
+        }
         Order::Amend { change, .. } => match change {
-            Change::Quota { .. } | Change::Suspend | Change::Resume => Power::Provision,
+            Change::Quota { .. } | Change::Limits(_) | Change::Suspend | Change::Resume => Power::Provision,
             Change::NewSecret
+            | Change::Rekey
             | Change::Delete
             | Change::DeleteAt(_)
             | Change::AddCredential { .. }
             | Change::RevokeCredential(_) => Power::Operate,
         },
-        Order::Remember(_) => Power::Provision,
+        Order::Remember(_) | Order::Borrow(..) => Power::Provision,
         // It ends the owner's attachment, which holds the tenant's writes up.
         Order::Beyond(_) => Power::Operate,
         Order::Secrets(_)
         | Order::Verify(..)
         | Order::MoveHere(..)
+        | Order::MoveHereBy(..)
         | Order::KeepStill(_)
         | Order::Reinstate(_)
         | Order::ReinstateWithout(..)
+        | Order::ReinstateRekeyed(..)
         | Order::CredentialSecret(..)
+        | Order::Lend(..)
         | Order::Discard(_) => Power::Operate,
     }
 }
@@ -89,7 +99,9 @@ impl Caller {
         match order {
             _ if power_for(order) == Power::Look => Ok(()),
             // All that it does is one fence, which the ledger turns away if it names a revoked administrator.
-            Order::Create(_) | Order::CreateOnce(..) => Ok(()),
+            Order::Create(_) | Order::CreateOnce(..) | Order::CreateLimited(..) => Ok(()),
+            // It gives nothing out.
+            Order::Borrow(..) => Ok(()),
             _ => self.confirm(env, tenant_of(order)).await,
         }
     }
@@ -97,13 +109,19 @@ impl Caller {
 
 fn tenant_of(order: &Order) -> Option<&TenantName> {
     let head = match order {
-        Order::Amend { name, .. } | Order::MoveHere(name, _) | Order::KeepStill(name) => return Some(name),
+        Order::Amend { name, .. }
+        | Order::MoveHere(name, _)
+        | Order::MoveHereBy(name, ..)
+        | Order::KeepStill(name) => return Some(name),
         Order::CredentialSecret(head, _)
         | Order::Verify(head, _)
         | Order::Beyond(head)
+        | Order::Lend(head, _)
         | Order::Remember(head) => head,
         Order::Secrets(heads) => heads.first()?,
-        Order::Reinstate(choice) | Order::ReinstateWithout(choice, _) => choice.kept.head(),
+        Order::Reinstate(choice)
+        | Order::ReinstateWithout(choice, _)
+        | Order::ReinstateRekeyed(choice, _) => choice.kept.head(),
         _ => return None,
     };
     Some(&head.descriptor().name)

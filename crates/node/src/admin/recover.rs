@@ -1,6 +1,6 @@
 //! Going back makes a new tenant: a point or a backup is written afresh, under a new id, key, secret and chain.
 //!
-//! It needs only the fleet's key, and does not touch the source. The new id is reserved first. The creation is sent last,
+//! It needs only the source's key, which the administrator has had lent to this host, and does not touch the source. The new id is reserved first. The creation is sent last,
 //! and already names the whole version. So there is either a tenant with all its data, or none and in the end no file.
 
 use std::{
@@ -98,8 +98,13 @@ impl Recoverer {
         replies.send(&Ok(())).await.map_err(link_failed)?;
 
         let opened = unpack(env, scratch, (source.head(), &old_key), source.version(), orders).await?;
+        // An archive may be of a fleet with a higher level.
+        let limits = source.head().descriptor().grants.limits;
+        if !limits.is_empty() {
+            env.machine.levels.require(Level::NINE).map_err(|unmet| Error::Refused(unmet.to_string()))?;
+        }
         // It is never published. It only carries the new key to a mirror.
-        let draft = enclave.new_tenant(name, secret, *quota_bytes, mirrors, None, mark);
+        let draft = enclave.new_tenant(name, secret, (*quota_bytes, limits), mirrors, None, mark).await?;
         let draft = Head { fence: draft.clone(), last: draft };
         let key = env.keys.key_of(&draft).map_err(unsealable)?;
         // Entries may name the generations and versions that wrote them, so neither number is used again.
@@ -151,8 +156,12 @@ impl Recoverer {
 /// The source's key, if that very key has signed it.
 fn key_of(env: &Env, source: &Source) -> Result<TenantKey, Error> {
     let head = source.head();
-    let key = env.keys.key_of(head).map_err(|_| {
-        Error::Refused("it is of another fleet: only hosts with the same authority.toml can open it".into())
+    let key = env.mirrors.key_of(head).map_err(|error| match env.keys.is_of_fleet(head) {
+        // The host has restarted since it was lent the key.
+        true => Error::try_again(error),
+        false => Error::Refused(
+            "it is of another fleet: only hosts with the same authority.toml can open it".into(),
+        ),
     })?;
     let verified = match source {
         Source::Backup(head) => head.verify(),

@@ -96,7 +96,9 @@ impl Restorer {
         replies.send(&Ok(())).await.map_err(link_failed)?;
 
         let key = env.keys.key_of(&head).map_err(unsealable)?;
-        let opened = unpack(env, scratch, (&backup, &key), backup.version(), orders).await?;
+        // The backup may be of a branch that a reinstatement has given up, with keys of its own.
+        let old_key = env.keys.key_of(&backup).map_err(unsealable)?;
+        let opened = unpack(env, scratch, (&backup, &old_key), backup.version(), orders).await?;
         let (generation, after) = (head.generation().number + 1, head.version().number);
         let placed = Placed::copy(&self.placer, opened, (&head, &key), generation, after).await?;
         let (version, descriptor) = (placed.version, placed.descriptor.clone());

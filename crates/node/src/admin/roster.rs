@@ -23,13 +23,13 @@ const LEDGER_WAIT: Duration = Duration::from_secs(1);
 pub(super) type FirstReading = Shared<BoxFuture<'static, ()>>;
 
 pub(super) fn start(env: Arc<Env>, disk: PathBuf) -> FirstReading {
-    tokio::spawn(env.stopping.clone().run_until_cancelled_owned(keep(env.clone(), disk)));
+    env.succession.spawn(env.stopping.clone().run_until_cancelled_owned(keep(env.clone(), disk)).map(drop));
     let reading = async move { timeout(LEDGER_WAIT, env.ledger.refresh_roster(FIRST_GROUP)).await };
     tokio::spawn(reading).map(drop).boxed().shared()
 }
 
 async fn keep(env: Arc<Env>, disk: PathBuf) {
-    let (administrators, key) = (env.node.administrators(), env.keys.host_key(KEY_CONTEXT, &env.me.host));
+    let (administrators, key) = (env.node.administrators(), env.keys.own_key(KEY_CONTEXT));
     let file = TaggedFile { disk: env.machine.disk.clone(), path: disk.join(FILE), magic: MAGIC, key };
     let (mut changes, mut saved) = (administrators.watch(), read(&env, file.clone()).await);
     administrators.learn(&saved);

@@ -87,7 +87,11 @@ impl Placed {
             Ok((version, target.open(&version)?.needs()))
         };
         let (version, needs) = env.machine.blocking(copy).await.map_err(unusable)?;
-        match placer.place_restored(head, &folder, version, needs.clone()).await {
+        let placing = async {
+            let mut descriptor = placer.place_restored(head, &folder, version, needs.clone()).await?;
+            env.require_boxes(head, key, &mut descriptor).await.map(|()| descriptor)
+        };
+        match placing.await {
             Ok(descriptor) => Ok(Self { version, descriptor, dated, head: head.clone(), folder, needs }),
             Err(error) => {
                 remove(env, folder, &needs).await;

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use keelbox_chain::{FenceKind, Generation, Head, HostName, Label, Placement, TenantName};
 use keelbox_enclave::{Error, ledger_out_of_reach};
+use keelbox_machine::level::Level;
+use keelbox_seal::MoveOrder;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -36,6 +38,10 @@ pub(super) fn require_generation(head: &Head, expected: Generation) -> Result<()
     }
 }
 
+fn unsigned() -> Error {
+    Error::try_again("the owner has been shown no current order that an operator has signed")
+}
+
 impl Placer {
     /// Moves a tenant to this host on an operator's order, and keeps it from being moved to even out load.
     /// Returns once this host's fence is in. It fences even if the tenant is here, which voids any earlier order.
@@ -44,6 +50,7 @@ impl Placer {
         &self,
         name: &TenantName,
         mut expected: Generation,
+        order: Option<&MoveOrder>,
         asked_by: Option<&Label>,
     ) -> Result<Head, Error> {
         let (mut setback, me) = (Error::try_again("the tenant keeps changing hands"), &self.env.me.host);
@@ -53,7 +60,7 @@ impl Placer {
                 return Err(Error::NoSuchTenant);
             }
             require_generation(&head, expected)?;
-            match self.ask_owner_for(&head, asked_by).await {
+            match self.ask_owner_for(&head, order, asked_by).await {
                 Ok(head) if head.descriptor().owner.host == *me => return Ok(head),
                 Ok(head) => {
                     expected = head.generation();
@@ -68,7 +75,12 @@ impl Placer {
     }
 
     /// Has the owner hand the tenant to this host, or else has it barred and replaced by some holder.
-    async fn ask_owner_for(&self, head: &Head, asked_by: Option<&Label>) -> Result<Head, Error> {
+    async fn ask_owner_for(
+        &self,
+        head: &Head,
+        order: Option<&MoveOrder>,
+        asked_by: Option<&Label>,
+    ) -> Result<Head, Error> {
         let (descriptor, me) = (head.descriptor(), &self.env.me.host);
         let (name, owner) = (&descriptor.name, &descriptor.owner);
         if owner.host == *me {
@@ -76,8 +88,12 @@ impl Placer {
         }
         let address = Some(owner.address.as_str());
         if self.call(&owner.host, address, Request::Status, OWNER_DEADLINE).await.is_some() {
-            let request =
-                Request::HandOver(name.clone(), me.clone(), head.generation()).on_behalf_of(asked_by);
+            let request = match order {
+                Some(order) => {
+                    Request::HandOverBy(name.clone(), me.clone(), head.generation(), order.clone())
+                }
+                None => Request::HandOver(name.clone(), me.clone(), head.generation()).on_behalf_of(asked_by),
+            };
             match self.ask_for_fence(&owner.host, address, request, MOVE_DEADLINE).await {
                 Some(Err(lack)) if lack.is_lack_of_bytes() => {
                     return self.take_from_own_disk(head, lack, asked_by).await;
@@ -116,15 +132,48 @@ impl Placer {
     ) -> Result<Head, Error> {
         let descriptor = head.descriptor();
         let is_named = descriptor.holders().any(|holder| *holder == self.env.me.host);
-        if is_named || self.copy_bytes(&descriptor.name).await == 0 {
+        // One that a lent key has just brought out of the log is still in memory.
+        let (store, name, tenant) = (self.env.store.files(), descriptor.name.clone(), head.tenant());
+        let look = move || store.bytes_of(&name, tenant, None);
+        if is_named || matches!(self.env.machine.blocking(look).await, Ok(None)) {
             return Err(setback);
         }
         self.env.undisputed_head(&descriptor.name).await?;
         self.take_over(head, None, false, BY_ORDER, asked_by).await
     }
 
+    /// For another host that says that an operator has ordered it, which only level 8 believes.
+    pub(crate) async fn hand_over_on_trust(
+        &self,
+        name: &TenantName,
+        to: &HostName,
+        expected: Generation,
+        asked_by: Option<&Label>,
+    ) -> Result<Head, Error> {
+        // Not the level in force, which a host can hold down.
+        if self.env.machine.levels.standing().needed() >= Level::NINE {
+            return Err(unsigned());
+        }
+        self.hand_over_by_order(name, to, expected, asked_by).await
+    }
+
+    /// For another host that shows an operator's order.
+    pub(crate) async fn hand_over_if_signed(
+        &self,
+        name: &TenantName,
+        to: &HostName,
+        expected: Generation,
+        order: &MoveOrder,
+    ) -> Result<Head, Error> {
+        // This read also brings the roster.
+        let head = self.env.head(name).await?;
+        require_generation(&head, expected)?;
+        let operator = self.env.node.administrators().who_ordered(order, &head, to).ok_or_else(unsigned)?;
+        self.hand_over_by_order(name, to, expected, Some(&operator)).await
+    }
+
     /// It waits for any move that is under way, since that may be an interrupted command's.
-    pub(crate) async fn hand_over_by_order(
+    async fn hand_over_by_order(
         &self,
         name: &TenantName,
         to: &HostName,

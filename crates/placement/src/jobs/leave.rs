@@ -27,6 +27,11 @@ impl Placer {
     /// Hands over the tenants that another host can take, and then drains the enclave.
     pub async fn leave(&self) {
         self.env.leaving.cancel();
+        if self.env.succession.retired.is_cancelled() {
+            self.enclave.stop_serving().await;
+            sleep(LINGER).await;
+            return self.see_clients_off().await;
+        }
         self.env.mirrors.beat(&self.ask(|planner| planner.view().heartbeat()).await);
         if self.env.copies > 1 {
             sleep(SIGNAL_SPREAD).await;
@@ -47,9 +52,13 @@ impl Placer {
         if self.any_neighbour(|status| status.willing).await {
             sleep_until(began + LINGER).await;
         }
+        self.see_clients_off().await;
+        self.enclave.drain().await;
+    }
+
+    async fn see_clients_off(&self) {
         self.env.relayed_clients.close();
         let _ = timeout(LAST_CLIENTS, self.env.relayed_clients.wait()).await;
-        self.enclave.drain().await;
     }
 
     async fn any_neighbour(&self, is: fn(&Status) -> bool) -> bool {

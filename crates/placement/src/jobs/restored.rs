@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use keelbox_chain::{Descriptor, Head, HostName, Version};
 use keelbox_region::{Extent, Folder};
+use keelbox_seal::Boxes;
 
 use crate::choose::{replace_mirror, succeed};
 use crate::{
@@ -14,6 +15,7 @@ use keelbox_enclave::Error;
 
 /// Reading a large tenant back takes a while. The link itself notices a host that dies or hangs.
 const VERIFY_DEADLINE: Duration = Duration::from_secs(3600);
+const BORROW_DEADLINE: Duration = Duration::from_secs(10);
 const VERIFYING_THREADS: u64 = 8;
 const VERIFIED_BYTES_PER_THREAD: u64 = 16 << 20;
 
@@ -67,6 +69,13 @@ impl Placer {
         version: Version,
         needs: Vec<Extent>,
     ) -> Result<(), String> {
+        if Boxes::of(head.descriptor()).is_some_and(|boxes| !boxes.has_box_for(to)) {
+            let lent = self.env.lend(head, to).await.map_err(|error| error.to_string())?;
+            let answer = self.call(to, None, Request::Borrow(head.clone(), lent), BORROW_DEADLINE).await;
+            if !matches!(answer, Some(Response::Verified(Ok(())))) {
+                return Err("it did not take the tenant's key".into());
+            }
+        }
         self.env.mirrors.seed(to, head, folder, needs).await.map_err(|error| error.to_string())?;
         match self.call(to, None, Request::Verify(head.clone(), version), VERIFY_DEADLINE).await {
             Some(Response::Verified(outcome)) => outcome,

@@ -60,7 +60,7 @@ impl Placer {
         succession: Succession,
     ) -> Result<Head, Error> {
         let read = match read {
-            None => self.env.ledger.head(&held.descriptor().name).await,
+            None => self.env.ledger.head_knowing(&held.descriptor().name, vec![held.fence.clone()]).await,
             read => read,
         };
         let Reading::Newest(head) = self.compare_head(held, read).await else { return Err(changed_hands()) };

@@ -12,7 +12,8 @@ const LASTING: Duration = Duration::from_secs(1);
 
 impl Planner {
     pub(super) fn tick(&mut self, sample: Sample) {
-        let Sample { answered, vouched, lag, revoked, hung_folders, better_elsewhere } = sample;
+        let Sample { answered, vouched, lag, processor_wait, revoked, hung_folders, better_elsewhere } =
+            sample;
         let view = &mut self.view;
         let (at, now, has_hung) = (view.at, view.now, view.has_hung());
         let lateness = view.liveness.clock().since_tick(at).saturating_sub(HEARTBEAT);
@@ -26,6 +27,8 @@ impl Planner {
         let fellows = view.statuses().filter(|(host, _)| !view.hosts.standbys().contains(host));
         let fellows = Vec::from_iter(fellows.map(|(_, status)| status.clone()));
         view.health.disk.note(lag, lateness, fellows.iter().map(|status| status.disk_lag).collect());
+        let cell = view.hosts.mirrors().iter().filter_map(|host| view.strain_of(host)).collect();
+        view.health.starvation.note(processor_wait, cell);
 
         let deaf = view.health.deaf.iter().filter(|(_, length)| *length >= LASTING);
         let mut conditions =
@@ -35,6 +38,7 @@ impl Planner {
         conditions.extend(is_isolated.then_some(Condition::CutOffFromHosts));
         conditions.extend(view.hosts.is_cloned(&view.me.host).then_some(Condition::Cloned));
         conditions.extend(view.health.disk.is_slow().then_some(Condition::SlowDisk));
+        conditions.extend(view.health.starvation.is_starved().then_some(Condition::Starved));
         if has_hung || !conditions.is_empty() || !view.am_willing() {
             view.health.well_since = now;
         }

@@ -151,6 +151,10 @@ impl Failover {
             let heard_for = view.health.heard_for(lineup.group, now);
             let cause =
                 case.decide(LedgerView { run_silence: run.silence, hung_up: run.hung_up, heard_for })?;
+            // A port's silence may be that of an earlier process. One that has just fenced is still dialling its mirrors.
+            if cause == Cause::CutOffFromHosts && now - inquiry.began < view.liveness.timeout() {
+                return None;
+            }
             // An owner that the ledger still hears may still be sending anchors, which would leave the fence no gap.
             Some(Doubt::Lost {
                 cause,

@@ -15,6 +15,7 @@ use crate::{
         cohorts::Tenant,
         health::Vitals,
         liveness::{Endpoint, Heartbeat},
+        strain::Strain,
     },
 };
 
@@ -27,7 +28,7 @@ pub(crate) enum Event {
     DiskFault(TenantName),
     /// The tenant's copy here has been written to, or a client is waiting for its owner.
     Wanted(TenantName),
-    Heard(Endpoint, Heartbeat),
+    Heard(Endpoint, Heartbeat, Option<Strain>),
     /// A dial that began then was turned away.
     Refused(Endpoint, Instant),
     Listed(Vec<HostInfo>),
@@ -47,6 +48,8 @@ pub(crate) struct Sample {
     /// When each one's witnesses last published an anchor or confirmed a read.
     pub vouched: Vec<Option<Instant>>,
     pub lag: Lag,
+    /// The longest wait for a processor since the last sample.
+    pub processor_wait: Duration,
     pub revoked: BTreeSet<HostName>,
     pub hung_folders: BTreeSet<TenantName>,
     /// The tenants of which this disk lacks too much to wait for.

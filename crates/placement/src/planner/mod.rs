@@ -116,6 +116,9 @@ impl Planner {
             Event::Vitals(vitals) => view.health.vitals = vitals,
             Event::Tick(sample) => self.tick(sample),
             Event::Changed(tenant, standing) => {
+                if standing.as_ref().is_some_and(|(it, _)| view.is_loss(&tenant, it.head.descriptor())) {
+                    view.health.note_loss(now);
+                }
                 view.tenants.note(&tenant, standing, &view.me.host, (self.last_round, now));
                 self.failover.forget_stale_head(&tenant, view);
             }
@@ -124,7 +127,10 @@ impl Planner {
                 (view.health.well_since, view.health.last_disk_fault) = (now, Some(now));
                 self.faults.note(name, now);
             }
-            Event::Heard(port, heartbeat) => view.liveness.heard(&port, heartbeat, at),
+            Event::Heard(port, heartbeat, strain) => {
+                view.liveness.heard(&port, heartbeat, at);
+                view.strains.extend(strain.map(|strain| (port.host, strain)));
+            }
             Event::Refused(port, began) => view.liveness.refused(&port, began, at),
             Event::Listed(hosts) => {
                 view.hosts.update(hosts, now);

@@ -64,10 +64,17 @@ fn takers(view: &View, lineup: &Lineup, is_served: bool, cause: Cause) -> Vec<Ho
     takers
 }
 
+fn is_elsewhere(view: &View, name: &TenantName) -> bool {
+    let mut held = view.tenants.held.named(name).peekable();
+    held.peek().is_some() && held.all(|(_, it)| it.situation.lineup.owner.host != view.me.host)
+}
+
 impl Planner {
     pub(super) fn offer_what_fails(&mut self, gauges: &dyn Gauges) {
         let Some(mut troubles) = self.faults.sampled.take() else { return };
         let view = &self.view;
+        // A tenant that comes back is judged afresh. Its faults may have come only of a clone's work in its folder.
+        self.faults.recent.retain(|name, _| !is_elsewhere(view, name));
         let failing = self.faults.recent.iter().filter(|(name, faults)| {
             faults.count >= DISK_FAULTS
                 || view.now - faults.first > DISK_PATIENCE && gauges.state(name) != Some(State::Serving)

@@ -7,6 +7,8 @@ use keelbox_chain::HostName;
 use super::{Change, Replacement, cost};
 use crate::view::{
     View,
+    liveness::Opinion,
+    strain::Strain,
     tenants::{ATTACHING, Lineup, Owned},
 };
 
@@ -17,6 +19,8 @@ const UNWRITABLE: Duration = Duration::from_secs(4);
 pub(super) const LOST_MIRRORS: Duration = Duration::from_millis(1500);
 /// Writes that have been taken wait for this long for some other holder to be heard again.
 const UNHEARD_HOLDERS: Duration = Duration::from_secs(1);
+/// A host that is heard again after a short silence calls itself well, until it learns what it has lost meanwhile.
+const LEARNING: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Remedies {
@@ -28,7 +32,7 @@ pub(crate) struct Remedies {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Remedy {
-    /// The owner is draining or has a bad disk, and any of these could take the tenant.
+    /// The owner is draining, is starved or has a bad disk, and any of these could take the tenant.
     Leave(Vec<HostName>),
     Replace(Replacement, Urgency),
     GoHome(HostName),
@@ -75,7 +79,10 @@ pub(super) fn remedies(view: &View, owned: &Owned) -> Remedies {
         spares.sort_by_key(|it| !ends_a_wait(it) && view.hosts.shares_a_zone(it, staying()));
         Some(Remedy::Replace(Replacement { old: old.cloned(), spares }, urgency))
     };
-    let is_ready = |home: &HostName| view.status_of(home).is_some_and(|status| status.is_settled());
+    let is_ready = |home: &HostName| {
+        view.status_of(home).is_some_and(|status| status.is_settled())
+            && !matches!(view.opinion(home), Opinion::Alive(_, heard_for) if heard_for < LEARNING)
+    };
     let steps = [
         view.should_own_nothing().then(|| leave(view, owned)).flatten(),
         ailing.and_then(|it| {
@@ -121,6 +128,7 @@ fn leave(view: &View, owned: &Owned) -> Option<Remedy> {
     let mirrors = owned.lineup.mirrors.iter().filter(|it| !owned.progress.is_absent(it)).cloned();
     let mut heirs = Vec::from_iter(mirrors.chain(spares(view, owned)));
     heirs.retain(|heir| view.status_of(heir).is_some_and(|it| view.can_own(heir, it, owned.lineup.group)));
+    heirs.retain(|heir| view.must_own_nothing() || view.strain_of(heir).is_some_and(Strain::has_room));
     heirs.sort_by_key(|heir| view.status_of(heir).is_some_and(|it| it.well_for.is_zero()));
     (!heirs.is_empty()).then_some(Remedy::Leave(heirs))
 }

@@ -13,7 +13,7 @@ use keelbox_region::Lag;
 use super::liveness::HEARTBEAT;
 
 /// The samples that are judged together, one a heartbeat.
-const SAMPLES: usize = 20;
+pub(super) const SAMPLES: usize = 20;
 /// A lag below this hides behind the trip to the ledger, however quick the neighbours are.
 const HARMLESS_LAG: Duration = Duration::from_millis(8);
 /// How many times the neighbours' lag, and this process's own lateness, a slow disk's lag is.
@@ -72,14 +72,14 @@ impl DiskSpeed {
     }
 }
 
-fn push<T>(window: &mut VecDeque<T>, value: T) {
+pub(super) fn push<T>(window: &mut VecDeque<T>, value: T) {
     window.push_back(value);
     if window.len() > SAMPLES {
         window.pop_front();
     }
 }
 
-fn quartile(mut values: Vec<Duration>, which: usize) -> Duration {
+pub(super) fn quartile(mut values: Vec<Duration>, which: usize) -> Duration {
     values.sort_unstable();
     values.get(values.len() * which / 4).copied().unwrap_or_default()
 }

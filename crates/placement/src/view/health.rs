@@ -6,7 +6,7 @@ use keelbox_machine::Moment;
 use keelbox_region::Promised;
 use tokio::time::Instant;
 
-use super::disk_speed::DiskSpeed;
+use super::{disk_speed::DiskSpeed, relapses::Relapses, strain::Starvation};
 
 /// For so long, a leader's silence is put down to a slow path if anchors still get through. Past it the host counts as cut
 /// off all the same, since it could boot no tenant.
@@ -31,7 +31,9 @@ pub(crate) struct Vitals {
 pub(crate) struct Health {
     pub vitals: Vitals,
     pub disk: DiskSpeed,
+    pub starvation: Starvation,
     pub well_since: Moment,
+    relapses: Relapses,
     pub last_disk_fault: Option<Moment>,
     /// Since when it has missed every neighbour, while the ledger has heard some of them.
     pub isolated_since: Option<Moment>,
@@ -89,6 +91,17 @@ impl Health {
     /// Whether a fence could land. Reads and writes need no leader, so without one a drain only stops them.
     pub fn hears_leader(&self, group: usize) -> bool {
         self.deaf.iter().all(|(deaf_to, _)| *deaf_to != group)
+    }
+
+    /// A tenant has been taken from this host, or shed by it.
+    pub fn note_loss(&mut self, now: Moment) {
+        self.relapses.note_loss(now);
+        self.well_since = now;
+    }
+
+    /// What the time for which it has been well counts for.
+    pub fn well_for(&self, now: Moment) -> Duration {
+        self.relapses.discount(now - self.well_since)
     }
 
     pub fn has_bad_disk(&self) -> bool {

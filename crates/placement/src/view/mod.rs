@@ -5,6 +5,8 @@ mod disk_speed;
 pub mod health;
 pub mod hosts;
 pub mod liveness;
+mod relapses;
+pub mod strain;
 pub mod tenants;
 
 use std::{
@@ -12,14 +14,16 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{HostName, Owner, Placement};
+use keelbox_chain::{Descriptor, HostName, Owner, Placement};
 use keelbox_machine::Moment;
 use tokio::time::Instant;
 
 use self::{
+    cohorts::Tenant,
     health::Health,
     hosts::Hosts,
     liveness::{Endpoint, Heartbeat, Liveness, Opinion},
+    strain::Strain,
     tenants::{Lineup, Tenants},
 };
 use crate::calls::Status;
@@ -60,6 +64,8 @@ pub(crate) struct View {
     pub tenants: Tenants,
     /// What hosts that are no neighbours have just answered, if anything, and when.
     pub answers: BTreeMap<HostName, (Option<Status>, Moment)>,
+    /// What came with each neighbour's last heartbeat.
+    pub strains: BTreeMap<HostName, Strain>,
 }
 
 impl View {
@@ -76,6 +82,7 @@ impl View {
             revoked: BTreeSet::new(),
             tenants: Tenants::default(),
             answers: BTreeMap::new(),
+            strains: BTreeMap::new(),
         }
     }
 
@@ -178,8 +185,27 @@ impl View {
     }
 
     /// It is draining, or its disk is full, slow or failing.
-    pub fn should_own_nothing(&self) -> bool {
+    pub fn must_own_nothing(&self) -> bool {
         self.health.has_bad_disk() || self.hosts.is_draining(&self.me.host)
+    }
+
+    /// The same, or it is starved.
+    pub fn should_own_nothing(&self) -> bool {
+        self.must_own_nothing() || self.health.starvation.is_starved()
+    }
+
+    /// That of a neighbour which is alive.
+    pub fn strain_of(&self, host: &HostName) -> Option<Strain> {
+        self.strains.get(host).copied().filter(|_| matches!(self.opinion(host), Opinion::Alive(..)))
+    }
+
+    /// Whether `next` takes a tenant from this process for some trouble of its own, and is to bring it back.
+    pub fn is_loss(&self, tenant: &Tenant, next: &Descriptor) -> bool {
+        let me = &self.me.host;
+        self.tenants.held.get(tenant).is_some_and(|it| it.situation.lineup.owner.run == self.me.run)
+            && next.owner.host != *me
+            && next.placement.home.as_ref() == Some(me)
+            && !self.hosts.is_draining(me)
     }
 
     pub fn am_willing(&self) -> bool {
@@ -198,7 +224,7 @@ impl View {
     }
 
     pub fn status(&self) -> Status {
-        let Health { vitals, disk, well_since, last_disk_fault, .. } = &self.health;
+        let Health { vitals, disk, last_disk_fault, .. } = &self.health;
         Status {
             willing: self.am_willing(),
             has_bad_disk: self.health.has_bad_disk(),
@@ -209,7 +235,7 @@ impl View {
             well_for: if self.has_hung() || self.may_lack_its_drive() {
                 Duration::ZERO
             } else {
-                self.now - *well_since
+                self.health.well_for(self.now)
             },
             disk_lag: disk.usual_lag(),
             chore_bytes: vitals.chore_bytes,

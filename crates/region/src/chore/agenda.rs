@@ -11,6 +11,7 @@ use bytes::Bytes;
 use super::{
     draft::Draft,
     fold::{Direct, Fold, Route},
+    haul::{self, Terms},
     output::Output,
     policy, push,
     shared::Survey,
@@ -208,9 +209,13 @@ impl Agenda {
         let is_owed_a_step = |task: &Task| {
             self.draft.output.bytes == 0 || !self.is_full && !self.begun.contains(&mem::discriminant(task))
         };
+        // What a haul has copied would be wasted.
+        let ends_haul = self.draft.haul.is_some() && !self.draft.output.is_pressed();
         self.tasks().find(|task| {
             let room_bytes = if *task == Task::MoveNodes { self.room_bytes / 2 } else { self.room_bytes };
-            (self.draft.output.bytes < room_bytes || is_owed_a_step(task))
+            (self.draft.output.bytes < room_bytes
+                || is_owed_a_step(task)
+                || ends_haul && *task == Task::MoveValues)
                 && (*task == Task::MoveNodes || !self.only_moves_nodes)
                 && (!task.passes_over_the_tree() || self.sweep_steps_left > 0)
         })
@@ -309,8 +314,11 @@ impl Agenda {
                     _ if self.is_full => Route { direct: Direct::None, ..self.route },
                     _ => Route { direct: Direct::Dense(self.run_ratio), run: 1 },
                 };
-                progress.sweep = sweep::values(draft, &self.fold, route, takes_runs, &from, budget)?;
-                self.sweep_steps_left -= 1;
+                let left_bytes = self.room_bytes.saturating_sub(draft.output.bytes);
+                let room_bytes = left_bytes.min(u64::from(self.sweep_steps_left) * budget);
+                let terms = Terms { fold: &self.fold, route, takes_runs, budget_bytes: budget, room_bytes };
+                progress.sweep = haul::step(draft, terms, &from)?;
+                self.sweep_steps_left = (self.sweep_steps_left - 1).max(draft.haul.is_some().into());
             }
             Task::Survey => {
                 let (mut survey, from) = *progress.survey.take().expect("the task is due");

@@ -3,10 +3,14 @@
 //! An edit copies the path from the root, and leaves a whole tree. Changed neighbours are packed together, so nodes
 //! stay nearly full. Nothing here knows what the entries mean.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 
 use super::{
+    haul::Haul,
     output::Output,
+    reader::Reader,
     shared::{Moved, least_shared_bytes},
 };
 use crate::{
@@ -17,7 +21,6 @@ use crate::{
         frame::Place,
         node::{self, Node},
     },
-    store::cache::Block,
     tree::{
         Segments,
         cursor::{Nodes, is_below},
@@ -65,36 +68,14 @@ impl Edits {
     }
 }
 
-/// Reads for a chore. It keeps a step's nodes to itself, so as not to push readers' nodes out of the cache.
-pub struct Reader {
-    pub segments: Segments,
-    nodes: BTreeMap<(u32, u32), Arc<Node>>,
-    /// The size of the nodes that this step has used.
-    pub bytes: u64,
-}
-
-impl Nodes for Reader {
-    fn node(&mut self, place: &Place) -> Result<Arc<Node>, Error> {
-        if let Some(node) = self.nodes.get(&(place.segment, place.offset)) {
-            return Ok(node.clone());
-        }
-        let segment = self.segments.get(place)?;
-        let node = match segment.cached(place) {
-            Some(Block::Node(node)) => node,
-            _ => segment.read_node(place)?,
-        };
-        self.bytes += place.frame_bytes();
-        self.nodes.insert((place.segment, place.offset), node.clone());
-        Ok(node)
-    }
-}
-
 pub struct Draft {
     pub tree: Summary,
     pub reader: Reader,
     pub output: Output,
     pub moved: Moved,
     pub least_shared_bytes: u32,
+    /// The one that an earlier step has begun.
+    pub haul: Option<Haul>,
     /// The change in each segment's live bytes.
     pub live_changes: BTreeMap<u32, i64>,
     /// The change in `tree.hidden_bytes` that this step has made so far.
@@ -106,22 +87,25 @@ impl Draft {
     pub fn new(tree: Summary, segments: Segments, output: Output, moved: Moved, config: &Config) -> Self {
         Self {
             tree,
-            reader: Reader { segments, nodes: BTreeMap::new(), bytes: 0 },
+            reader: Reader::new(segments),
             output,
             moved,
             least_shared_bytes: least_shared_bytes(config),
+            haul: None,
             live_changes: BTreeMap::new(),
             hidden_change: 0,
             node_bytes: config.node_bytes,
         }
     }
 
-    /// Blocking. Copies a value out of a doomed segment, unless that has been done for another key.
-    pub fn move_value(&mut self, from: &Place) -> Result<Place, Error> {
+    /// Blocking. Copies a value out of a doomed segment, unless that has been done for another key. It is read, unless
+    /// the caller has its `body`.
+    pub fn move_value(&mut self, from: &Place, body: Option<Bytes>) -> Result<Place, Error> {
         if let Some(to) = self.moved.get(from) {
             return Ok(to);
         }
-        let to = self.output.value(&self.reader.segments.get(from)?.read(from)?, from);
+        let body = body.map_or_else(|| self.reader.segments.get(from)?.read(from), Ok)?;
+        let to = self.output.value(&body, from);
         if from.len >= self.least_shared_bytes {
             self.moved.insert(from, to);
         }
@@ -134,7 +118,7 @@ impl Draft {
     }
 
     pub fn end_step(&mut self) {
-        (self.reader.nodes, self.reader.bytes) = Default::default();
+        self.reader.end_step();
         let change = std::mem::take(&mut self.hidden_change);
         self.tree.hidden_bytes =
             self.tree.hidden_bytes.checked_add_signed(change).expect("they were counted");

@@ -12,6 +12,7 @@ use crate::{
     format::{
         commit::MAX_LEVELS,
         entry::{self, Entry, Key, Payload, Size},
+        filter::KeyHash,
         frame::Place,
     },
     tree::cursor::{Finger, is_below},
@@ -19,6 +20,9 @@ use crate::{
 
 /// Reading a node takes a step this many times less than writing one.
 pub const READS_PER_WRITE: u64 = 8;
+
+/// With more changes than this, a leaf of the base tree is taken to be needed, and the rest are not looked at ahead.
+const LOOKS_PER_LEAF: usize = 3;
 
 /// Which changes go straight into the base tree.
 #[derive(Clone, Copy)]
@@ -60,6 +64,7 @@ impl Fold {
         route: Route,
         budget_bytes: u64,
     ) -> Result<usize, Error> {
+        self.read_ahead(draft, changes.clone(), route, budget_bytes)?;
         let mut step = Step {
             fingers: draft.tree.levels.map(|level| Finger::new(level.root)),
             edits: Default::default(),
@@ -88,6 +93,47 @@ impl Fold {
         }
         step.edits.into_iter().enumerate().try_for_each(|(level, edits)| draft.edit(level, edits))?;
         Ok(count)
+    }
+
+    /// Blocking. Has the leaves that a step will need read together. The branches' filters say which those are.
+    fn read_ahead<'a>(
+        &self,
+        draft: &mut Draft,
+        changes: impl Iterator<Item = Entry<'a>>,
+        route: Route,
+        budget_bytes: u64,
+    ) -> Result<(), Error> {
+        let mut fingers = draft.tree.levels.map(|level| Finger::new(level.root));
+        let rewritten = if matches!(route.direct, Direct::All) { 0 } else { route.run };
+        let (mut leaves, mut last_leaves, mut spent_bytes) = (Vec::new(), [None; MAX_LEVELS], 0);
+        let (mut upper, mut looks) = (Some(Key::new()), 0);
+        for change in changes {
+            if spent_bytes + draft.reader.bytes / READS_PER_WRITE >= budget_bytes {
+                break;
+            }
+            if !is_below(change.key, upper.as_deref()) {
+                (upper, looks) =
+                    (fingers[0].leaf(&mut draft.reader, change.key)?.upper.map(Key::from_slice), 0);
+            }
+            (spent_bytes, looks) = (spent_bytes + change.raw.len() as u64, looks + 1);
+            if looks > LOOKS_PER_LEAF + 1 {
+                continue;
+            }
+            let (hash, mut is_found) = (KeyHash::of(change.key), false);
+            for level in (0..=self.top).rev() {
+                let leaf = fingers[level].leaf(&mut draft.reader, change.key)?;
+                let may_hold = !is_found && hash.passes(leaf.filter);
+                let Some(place) = leaf.place else { continue };
+                // A level of one leaf has no filter, and probably lacks the key.
+                is_found |= may_hold && !leaf.filter.is_empty();
+                let is_needed = may_hold || level == rewritten || level == 0 && looks > LOOKS_PER_LEAF;
+                if is_needed && last_leaves[level].replace(place) != Some(place) {
+                    leaves.push(place);
+                    spent_bytes += place.frame_bytes() / if level == rewritten { 1 } else { READS_PER_WRITE };
+                }
+            }
+        }
+        draft.reader.read_ahead(leaves)
     }
 }
 
@@ -183,7 +229,7 @@ impl Step<'_> {
         match change.pointer() {
             Some(from) if self.fold.doomed.contains_key(&from.segment) => {
                 let before = self.draft.output.bytes;
-                let to = self.draft.move_value(&from)?;
+                let to = self.draft.move_value(&from, None)?;
                 self.draft.count(&to, 1);
                 self.spent_bytes += self.draft.output.bytes - before;
                 let mut moved = Vec::with_capacity(change.raw.len());

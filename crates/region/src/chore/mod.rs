@@ -7,12 +7,15 @@ mod agenda;
 mod brake;
 mod draft;
 mod fold;
+mod haul;
 mod output;
 pub mod policy;
 mod push;
+mod reader;
 pub mod shared;
 mod sorted;
 mod sweep;
+mod thrift;
 
 use std::{mem, sync::atomic::Ordering::Relaxed};
 
@@ -37,6 +40,8 @@ pub struct Chore {
     agenda: Agenda,
     /// It has nothing to fold or clean. If it writes nothing, it needs no commit, for which a full disk has little room.
     only_surveys: bool,
+    /// What short steps have written. A mirror syncs each piece that it is sent, so these go with a later step's.
+    unsent: Vec<Chunk>,
     outcome: Option<Result<(), Error>>,
     finished: bool,
 }
@@ -61,7 +66,14 @@ impl Region {
         let output = Output::new(self.clone(), state);
         let agenda = Agenda::new(state, output);
         state.upkeep.steps_planned = agenda.progress.planned_steps();
-        Some(Chore { region: self.clone(), agenda, only_surveys, outcome: None, finished: false })
+        Some(Chore {
+            region: self.clone(),
+            agenda,
+            only_surveys,
+            unsent: Vec::new(),
+            outcome: None,
+            finished: false,
+        })
     }
 
     /// Makes a chore that is done part of the open commit.
@@ -114,7 +126,10 @@ impl Chore {
         }
         let step = self.agenda.step().and_then(|done| {
             let output = &mut self.agenda.draft.output;
-            let chunks = output.flush(done)?;
+            self.unsent.extend(output.flush(done)?);
+            let bytes = self.unsent.iter().map(|chunk| chunk.bytes.len() as u64).sum::<u64>();
+            let is_sent = done || bytes >= self.region.config().step_bytes / 4;
+            let chunks = if is_sent { mem::take(&mut self.unsent) } else { Vec::new() };
             Ok(Step { chunks, done, unsynced: output.take_unsynced() })
         });
         let mut state = self.region.0.state.lock();

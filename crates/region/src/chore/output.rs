@@ -4,6 +4,7 @@
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use bytes::Bytes;
+use keelbox_store::sync_together;
 
 use crate::{
     Chunk, Error, Region,
@@ -13,7 +14,7 @@ use crate::{
     },
     region::state::State,
     segment::{Appender, Segment},
-    store::cache::Block,
+    store::{Shared, cache::Block},
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,6 +69,14 @@ impl Output {
         self.written.values()
     }
 
+    pub(crate) fn store(&self) -> &Arc<Shared> {
+        self.region.folder().store()
+    }
+
+    pub fn is_pressed(&self) -> bool {
+        self.region.is_pressed()
+    }
+
     pub fn take_appenders(&mut self) -> Appenders {
         mem::take(&mut self.appenders)
     }
@@ -96,7 +105,7 @@ impl Output {
         // Every commit on the disk waits behind whatever one sync writes.
         let config = self.region.config();
         let max_unsynced_bytes =
-            if self.region.is_pressed() { config.sync_bytes } else { config.step_bytes / 4 };
+            if is_last || self.region.is_pressed() { config.sync_bytes } else { config.step_bytes / 4 };
         for (stream, appender) in self.appenders.iter_mut().filter(|(_, it)| it.end() > it.segment.written())
         {
             folder.store().headroom.claim(appender.end() - appender.segment.written())?;
@@ -105,7 +114,8 @@ impl Output {
         }
         self.appenders = still_open(mem::take(&mut self.appenders));
         if is_last {
-            self.written.values().try_for_each(|(segment, _)| segment.sync_prefix(segment.written()))?;
+            let segments = self.segments().map(|(segment, _)| (segment, segment.unsynced_bytes())).collect();
+            sync_together(segments, |it| it.start_sync(), |it| it.sync_prefix(it.written()))?;
             folder.note_if_due();
         }
         Ok(chunks)

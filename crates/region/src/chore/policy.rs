@@ -4,9 +4,12 @@
 //! many changes; and it may keep what it wrote in the last few seconds, so that it cleans only segments that
 //! are mostly dead.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use tokio::time::Instant;
@@ -16,6 +19,7 @@ use super::{
     brake::Brake,
     output::Appenders,
     shared::{Moved, Survey},
+    thrift::Stretch,
 };
 use crate::{
     Config,
@@ -53,6 +57,8 @@ pub struct Upkeep {
     pub moved: Moved,
     /// The disk has been about full, and dead bytes are worth cleaning however thinly they are spread.
     is_reclaiming: bool,
+    /// A write has waited for room since the last sweep began.
+    is_room_wanted: bool,
     /// What has been written or deleted since the last survey.
     unsurveyed_bytes: u64,
     /// What the host keeps free for this region's chores.
@@ -83,6 +89,7 @@ impl Upkeep {
             wants_review: true,
             moved: Moved::default(),
             is_reclaiming: false,
+            is_room_wanted: false,
             unsurveyed_bytes: u64::MAX,
             need: None,
             condemned: Vec::new(),
@@ -127,7 +134,7 @@ impl Upkeep {
 
     /// A write that cannot be given up waits for room. It may be so large that the disk is not yet about full.
     pub fn note_want_of_room(&mut self) {
-        self.is_reclaiming = true;
+        (self.is_reclaiming, self.is_room_wanted) = (true, true);
     }
 
     pub fn condemn(&mut self, segment: u32) {
@@ -230,6 +237,10 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     if idle {
         state.uploads.close_segments(|_| true);
         state.upkeep.brake = Brake::default();
+        // A tail that an earlier generation has left grows old too.
+        if !state.tail.is_empty() {
+            state.upkeep.unfolded_since.get_or_insert_with(Instant::now);
+        }
     }
     let upkeep = &state.upkeep;
     // A checkpoint must be in the tail before the next one folds past it.
@@ -263,13 +274,16 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     // A sweep for values takes many chores, and leaves dead nodes behind it. Those need not wait for its end.
     let is_sweeping = state.upkeep.progress.sweep.is_some();
     if may_clean && !state.table.rows.values().any(|row| row.doomed && row.holds_nodes) {
-        victims.extend(choose_victims(state, Class::Nodes, is_tight));
+        victims.extend(choose_victims(state, Class::Nodes, is_tight, idle));
     }
     if is_sweeping && state.room().is_scarce() {
         spare_victims(state);
     }
     if may_clean && !is_sweeping {
-        victims.extend(choose_victims(state, Class::Values, is_tight));
+        victims.extend(choose_victims(state, Class::Values, is_tight, idle));
+        if is_due && !is_reclaiming {
+            victims.extend(spent_segments_of_the_tail(state, is_tight));
+        }
     }
     let has_new_victims = !victims.is_empty();
     for number in victims {
@@ -277,7 +291,7 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
             row.doomed = true;
             row.segment.close();
             if !row.holds_nodes {
-                state.upkeep.progress.sweep = Some(Key::new());
+                (state.upkeep.progress.sweep, state.upkeep.is_room_wanted) = (Some(Key::new()), false);
             }
         }
     }
@@ -331,11 +345,14 @@ fn must_fold(state: &State, idle: bool) -> bool {
     }
     let recent = state.upkeep.recent_bytes(config);
     let limit = (TAIL_PER_TREE * state.tree.node_bytes()).clamp(recent / 5, recent);
-    let slack = if state.room().is_full() { config.idle_slack_bytes } else { config.slack_bytes };
-    let oldest = config.busy_window.mul_f64(state.upkeep.oldest_tail);
+    let stretch = Stretch::for_folding(state);
+    let slack = stretch.of(if state.room().is_full() { config.idle_slack_bytes } else { config.slack_bytes });
+    let oldest = config.busy_window.mul_f64(state.upkeep.oldest_tail * stretch.0);
     let is_old = |since: Instant| !oldest.is_zero() && since.elapsed() > oldest;
-    let is_stale = idle || state.upkeep.unfolded_since.is_some_and(is_old);
-    tail.disk_bytes >= limit.max(config.checkpoint_bytes)
+    let least_gain_bytes = stretch.of(config.idle_slack_bytes);
+    let is_stale = idle && likely_gain_bytes(state) + config.idle_slack_bytes >= least_gain_bytes
+        || state.upkeep.unfolded_since.is_some_and(is_old);
+    tail.disk_bytes >= limit.max(stretch.of(config.checkpoint_bytes))
         // The brake works only during a chore.
         || tail.disk_bytes >= (recent / 5).max(config.checkpoint_bytes) && state.table.listed_bytes() > mark_bytes(state)
         || tail.entry_bytes >= most_tail_bytes(state)
@@ -344,7 +361,44 @@ fn must_fold(state: &State, idle: bool) -> bool {
         || tail.memory_bytes >= state.store.unfolded_limit_bytes() / 4
         || has_more_than_its_share(state, tail.memory_bytes, state.store.unfolded_limit_bytes() / 2)
         // However short the tail, a blind write in it may have replaced something large.
-        || is_stale && state.table.disk_bytes() > config.idle_slack_bytes
+        || is_stale && state.table.disk_bytes() > least_gain_bytes
+}
+
+/// What a fold would spare a boot, or show to be dead if each blind write has replaced a value of the usual size.
+fn likely_gain_bytes(state: &State) -> u64 {
+    let (tail, totals) = (&state.tail, &state.tree.totals);
+    let usual_bytes = totals.bytes as u64 / totals.keys().max(1) as u64;
+    tail.disk_bytes + tail.freed_bytes + tail.blind_keys().len() as u64 * usual_bytes
+}
+
+/// The segments of commits that a short tail has itself left mostly dead, if they would be cleaned straight after its
+/// fold. One chore then does for both.
+fn spent_segments_of_the_tail(state: &State, is_tight: bool) -> Vec<u32> {
+    let is_of_tail = |row: &&Row| {
+        row.last_use > state.tree.folded
+            && !row.doomed
+            && !row.segment.is_bulk_of(state.head.segment.generation)
+    };
+    let rows = Vec::from_iter(state.table.rows.values().filter(is_of_tail));
+    let (begin, _) = allowance(state, Class::Values, is_tight);
+    if state.tail.entry_bytes > state.store.config.checkpoint_bytes
+        || rows.iter().map(|row| row.dead_bytes()).sum::<u64>() <= begin
+    {
+        return Vec::new();
+    }
+    let mut kept = BTreeMap::from_iter(rows.iter().map(|row| (row.segment.number, row.kept_bytes())));
+    for place in state.tail.newest_entries().filter_map(|entry| entry.pointer()) {
+        kept.entry(place.segment).and_modify(|bytes| *bytes += place.frame_bytes());
+    }
+    let (mut victims, mut moved_bytes, mut dead_bytes) = (Vec::new(), 0, 0);
+    for row in rows {
+        let (kept_bytes, disk_bytes) = (kept[&row.segment.number], row.segment.disk_bytes());
+        if 2 * kept_bytes <= disk_bytes {
+            victims.push(row.segment.number);
+            (moved_bytes, dead_bytes) = (moved_bytes + kept_bytes, dead_bytes + disk_bytes - kept_bytes);
+        }
+    }
+    if dead_bytes > begin && moved_bytes <= fold_bytes(state) / 2 { victims } else { Vec::new() }
 }
 
 /// Whether the host's tails take more memory than `limit_bytes`, and `own_bytes` is at least the average.
@@ -467,7 +521,7 @@ fn round_bytes(state: &State) -> u64 {
 fn allowance(state: &State, class: Class, is_tight: bool) -> (u64, u64) {
     let (config, room, live) = (&state.store.config, state.room(), state.table.live_bytes());
     let slack = if is_tight {
-        config.idle_slack_bytes
+        Stretch::for_cleaning(state).of(config.idle_slack_bytes)
     } else {
         config.slack_bytes + state.upkeep.recent_bytes(config)
     } / 2;
@@ -515,8 +569,28 @@ fn is_scattered(state: &State) -> bool {
     state.table.rows.values().filter(|row| is_small(state, row)).count() > SMALL_SEGMENTS + extra
 }
 
+/// The dead bytes that a segment of values must have for each live one, to be worth cleaning.
+///
+/// A value that moves gets a second entry until that is pushed down to its first, and the reserve grows by as much again. So a
+/// round over thin dead bytes at first takes more room than it frees. One after another, they would make room scarce, and
+/// hold deletes until the last had ended.
+fn least_dead_ratio(state: &State, idle: bool) -> f64 {
+    let (upkeep, node_bytes) = (&state.upkeep, state.tree.node_bytes());
+    if !upkeep.is_reclaiming {
+        return 1.0 / 8.0;
+    }
+    let can_afford = !upkeep.progress.is_cut_short && (idle || !state.room().is_scarce());
+    if can_afford || upkeep.is_room_wanted {
+        return 0.0;
+    }
+    let value_bytes = state.table.live_bytes().saturating_sub(node_bytes).max(1);
+    // Values that are kept in the tree have nodes too, and do not move.
+    (2.0 * node_bytes as f64 / value_bytes as f64).min(0.5)
+}
+
 /// The emptiest segments first, as far as there is room to move what is in them.
-fn choose_victims(state: &State, class: Class, is_tight: bool) -> Vec<u32> {
+fn choose_victims(state: &State, class: Class, is_tight: bool, idle: bool) -> Vec<u32> {
+    let least_dead_ratio = least_dead_ratio(state, idle);
     let (begin, end) = allowance(state, class, is_tight);
     // Read once, since other threads append to the open segments meanwhile.
     let rows = settled_rows(state).filter(|row| class.has(row));
@@ -533,7 +607,7 @@ fn choose_victims(state: &State, class: Class, is_tight: bool) -> Vec<u32> {
         // Moving a node also rewrites the branches above it.
         let is_worth_it = match class {
             Class::Nodes => dead_bytes > kept_bytes / 2,
-            Class::Values => dead_bytes > if state.upkeep.is_reclaiming { 0 } else { kept_bytes / 8 },
+            Class::Values => dead_bytes > (kept_bytes as f64 * least_dead_ratio) as u64,
         };
         let is_wanted = is_wasteful && dead > end && is_worth_it || is_scattered && is_small(state, row);
         // One may be larger than the room. The last checkpoint's own segment, which is all dead, must not take that place.

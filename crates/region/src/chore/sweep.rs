@@ -1,57 +1,18 @@
-//! Finding what is live in the doomed segments, by going through the levels. So cleaning never reads a dead block,
-//! and needs no pointers back from values to keys.
+//! Finding what is live in the doomed segments, by going through the levels. So cleaning never depends on a dead
+//! block, and needs no pointers back from values to keys. Values are moved by a [haul](super::haul).
 
 use super::{
     draft::{Draft, Edits},
-    fold::{Fold, READS_PER_WRITE, Route},
+    fold::{Fold, READS_PER_WRITE},
     shared::Survey,
 };
 use crate::{
     Error,
-    format::{
-        entry::{self, Entry, Key},
-        frame::Place,
-    },
+    format::{entry::Key, frame::Place},
     tree::cursor::{Merged, Nodes},
 };
 
-/// Blocking. Moves the values of keys from `from` on. Returns the key to go on from, unless that was all.
-///
-/// With `takes_runs`, the runs' entries go along, since the leaves that they are bound for are being rewritten anyway.
-pub fn values(
-    draft: &mut Draft,
-    fold: &Fold,
-    route: Route,
-    takes_runs: bool,
-    from: &[u8],
-    budget_bytes: u64,
-) -> Result<Option<Key>, Error> {
-    let mut merged = Merged::seek(&mut draft.reader, draft.tree.roots(), from)?;
-    let (mut found, mut moved_bytes) = (Vec::new(), 0);
-    loop {
-        let goes_along = takes_runs && merged.is_in_a_run();
-        let note = |entry: Entry<'_>, _| {
-            let doomed = entry.pointer().filter(|place| fold.doomed.contains_key(&place.segment));
-            if doomed.is_some() || goes_along {
-                found.extend_from_slice(entry.raw);
-                moved_bytes += doomed.map_or(0, |place| place.frame_bytes());
-            }
-            Ok(())
-        };
-        let is_over = merged.next(&mut draft.reader, None, note)?.is_none();
-        // A leaf with something to move may be rewritten.
-        let node_bytes =
-            (draft.reader.bytes / READS_PER_WRITE).max(draft.reader.bytes.min(16 * found.len() as u64));
-        if is_over || moved_bytes + node_bytes >= budget_bytes {
-            break;
-        }
-    }
-    let found: Vec<_> = entry::entries(&found).map(|(_, entry)| entry).collect();
-    fold.step(draft, found.into_iter(), route, u64::MAX)?;
-    Ok(merged.key().map(Key::from_slice))
-}
-
-/// Blocking. Shows the survey the pointers of keys from `from` on. Returns as [`values`] does.
+/// Blocking. Shows the survey the pointers of keys from `from` on. Returns the key to go on from, unless that was all.
 pub fn survey(
     draft: &mut Draft,
     survey: &mut Survey,
@@ -70,7 +31,7 @@ pub fn survey(
     Ok(merged.key().map(Key::from_slice))
 }
 
-/// Blocking. Moves one level's nodes from `from` on, and reads no other leaves. Returns as [`values`] does.
+/// Blocking. Moves one level's nodes from `from` on, and reads no other leaves. Returns as [`survey`] does.
 pub fn nodes(
     draft: &mut Draft,
     fold: &Fold,

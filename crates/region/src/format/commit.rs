@@ -1,4 +1,4 @@
-//! Commits: a stamp if any, a header, then a run of entries.
+//! Commits: a stamp if any, a header, its part of the docket if any, then a run of entries.
 
 use bytes::Bytes;
 use keelbox_chain::{Digest, SegmentId, Stamp, Version};
@@ -12,6 +12,8 @@ pub const PIECE_BYTES: usize = 256 << 10;
 /// The first byte of a commit with a stamp, from level 8 on. Any other begins with its number, which is never 0.
 /// The stamp's `released` follows the rest of it, behind the same byte.
 const STAMPED: u8 = 0;
+/// What comes ahead of a commit's part of the [docket](crate::docket), from level 9 on. No entry has a key of this length.
+const DOCKET: [u8; 2] = [0; 2];
 
 #[derive(Serialize, Deserialize)]
 pub struct Header {
@@ -70,12 +72,14 @@ pub struct Link {
 pub struct Commit {
     pub stamp: Option<Stamp>,
     pub header: Header,
+    /// The whole docket if it has a checkpoint, and otherwise the changes.
+    pub docket: Bytes,
     pub run: Bytes,
 }
 
 impl Commit {
-    pub fn encode(stamp: Option<Stamp>, header: &Header, run: &[u8]) -> Vec<u8> {
-        let room = Vec::with_capacity(run.len() + 96);
+    pub fn encode(stamp: Option<Stamp>, header: &Header, docket: &[u8], run: &[u8]) -> Vec<u8> {
+        let room = Vec::with_capacity(docket.len() + run.len() + 96);
         let start = match stamp {
             Some(stamp @ Stamp { released: Some(released), .. }) => {
                 postcard::to_extend(&(STAMPED, stamp, STAMPED, released, header), room)
@@ -84,16 +88,29 @@ impl Commit {
             None => postcard::to_extend(header, room),
         };
         let mut bytes = start.expect("a header can be encoded");
+        if !docket.is_empty() {
+            bytes = postcard::to_extend(&(DOCKET, docket.len()), bytes).expect("a length can be encoded");
+            bytes.extend_from_slice(docket);
+        }
         bytes.extend_from_slice(run);
         bytes
     }
 
     pub fn parse(bytes: Bytes) -> Option<Self> {
         let (stamp, rest) = take_stamp(&bytes)?;
-        let (header, run) = postcard::take_from_bytes::<Header>(rest).ok()?;
+        let (header, rest) = postcard::take_from_bytes::<Header>(rest).ok()?;
+        let (docket, run) = match rest.strip_prefix(&DOCKET) {
+            Some(rest) => postcard::take_from_bytes::<&[u8]>(rest).ok()?,
+            None => (&[][..], rest),
+        };
         let in_order =
             header.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.tree.folded) < header.number;
-        (in_order && entry::is_valid(run)).then(|| Self { stamp, header, run: bytes.slice_ref(run) })
+        (in_order && entry::is_valid(run)).then(|| Self {
+            stamp,
+            header,
+            docket: bytes.slice_ref(docket),
+            run: bytes.slice_ref(run),
+        })
     }
 }
 

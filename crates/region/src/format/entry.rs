@@ -128,7 +128,7 @@ impl<'a> Entry<'a> {
 }
 
 /// The entries of a run, each with its position.
-pub fn entries(run: &[u8]) -> impl Iterator<Item = (u32, Entry<'_>)> {
+pub fn entries(run: &[u8]) -> impl Iterator<Item = (u32, Entry<'_>)> + Clone {
     let mut next = 0;
     std::iter::from_fn(move || {
         let at = next;

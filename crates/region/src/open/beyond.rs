@@ -139,7 +139,13 @@ impl Folder {
     fn places_beyond(&self, head: &Head) -> Result<Vec<(SegmentId, u64)>, Error> {
         let (base, mut segments) = (head.version(), self.segments()?);
         segments.retain(|it| may_be_beyond(it, head));
-        Ok(segments.into_iter().map(|it| (it, if it == base.segment { end_of(&base) } else { 0 })).collect())
+        let (past, mut places) = (self.past(&base, segments.iter().copied()), Vec::new());
+        for segment in segments {
+            if self.furthest_end(segment)?.is_some_and(|len| !past.covers(segment, len)) {
+                places.push((segment, if segment == base.segment { end_of(&base) } else { 0 }));
+            }
+        }
+        Ok(places)
     }
 
     /// A segment's commits from `offset` on. Damage hides only those that it is in.
@@ -198,14 +204,14 @@ impl Folder {
     fn runs_beyond(&self, head: &Head) -> Result<BTreeMap<SegmentId, Run>, Error> {
         let (base, mut runs) = (head.version(), BTreeMap::new());
         for (segment, offset) in self.places_beyond(head)? {
-            let commits = self.commits_around_damage(segment, offset)?;
             // A generation that has written nothing can be forgotten, and its number used again from an earlier version.
-            let first = commits.first().copied();
-            let Some(first) =
-                first.filter(|it| it.number > base.number || segment.generation > base.segment.generation)
-            else {
+            let is_beyond =
+                |it: &Version| it.number > base.number || segment.generation > base.segment.generation;
+            if offset == 0 && self.ending(segment, &[])?.last.is_some_and(|(last, _)| !is_beyond(&last)) {
                 continue;
-            };
+            }
+            let commits = self.commits_around_damage(segment, offset)?;
+            let Some(first) = commits.first().copied().filter(is_beyond) else { continue };
             let commit = unless_lacking(LogReader::new(self).commit(&first))?;
             let previous = commit.map(|it| it.header.previous.version(&first));
             runs.insert(segment, Run { previous, commits });

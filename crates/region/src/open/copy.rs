@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, mem, sync::Arc};
 
 use bytes::Bytes;
-use keelbox_chain::{SegmentId, Version};
+use keelbox_chain::Version;
 use keelbox_store::read_exact;
 use parking_lot::Mutex;
 
@@ -37,7 +37,7 @@ impl Opened {
         let mut table = Table::default();
         table.is_restoring = true;
         for (&number, old) in &self.table.rows {
-            let segment = SegmentId::new(generation, target.store().machine.random(), true);
+            let segment = target.new_segment(generation, true);
             let new = table.list(&Segment::new(target, number, Extent { segment, len: 0 }, 0), old.len, 0);
             (new.live_bytes, new.holds_nodes) = (old.live_bytes, old.holds_nodes);
             new.segment.close();
@@ -68,7 +68,8 @@ impl Copying {
         let Self { source, target, generation, table, left } = self;
         let mut copy =
             Opened { folder: target, version: Version { number: after, ..Version::EMPTY }, table, ..source };
-        copy.tree.folded = after;
+        // Its sessions are of another history, and their replies are none of a clone's business.
+        (copy.tree.folded, copy.docket) = (after, Default::default());
         let copy = copy.begin(generation, u64::MAX);
         left.into_inner().and_then(|_| commit(&copy, time)).inspect_err(|_| {
             let made = Vec::from_iter(copy.0.state.lock().table.all().map(|segment| segment.id));

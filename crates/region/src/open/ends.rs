@@ -34,15 +34,20 @@ pub struct Endings {
 }
 
 impl Folder {
-    /// Blocking. It leaves out the `voids`.
-    pub fn unexamined_endings(&self, voids: &[Digest]) -> Result<Endings, Error> {
+    /// Blocking. It leaves out the `voids`, and does not read the segments that are all in the past of `version`.
+    pub fn unexamined_endings(&self, version: &Version, voids: &[Digest]) -> Result<Endings, Error> {
         let mut endings = Endings::default();
         let mut all = self.unexamined()?;
         if all.iter().any(|it| it.has_unread_file) {
             self.take_unread()?;
             all = self.unexamined()?;
         }
+        let past = self.past(version, all.iter().map(|it| it.segment));
         for &unexamined in &all {
+            if !unexamined.has_unread_file && past.covers(unexamined.segment, unexamined.bytes()) {
+                endings.read.push(unexamined);
+                continue;
+            }
             let Ok(Ending { last, is_unread }) = self.ending(unexamined.segment, voids) else { continue };
             endings.commits.extend(last.and_then(|(version, stamp)| Some((version, stamp?))));
             endings.read.extend((!is_unread && !unexamined.has_unread_file).then_some(unexamined));

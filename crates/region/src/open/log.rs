@@ -17,12 +17,14 @@ use crate::{
 
 /// Commits closer together than this are read in one go with the values between them.
 const NEAR_BYTES: u64 = 32 << 10;
-const WINDOW_BYTES: u64 = 256 << 10;
+pub const WINDOW_BYTES: u64 = 256 << 10;
 
 pub struct LogReader<'a> {
     folder: &'a Folder,
     window: Option<Window>,
     pub frames_read: Vec<(SegmentId, u64)>,
+    /// What it has read, where a short read counts as one that is `NEAR_BYTES` long, since it takes a disk as long.
+    pub read_bytes: u64,
 }
 
 struct Window {
@@ -37,7 +39,7 @@ struct Window {
 
 impl<'a> LogReader<'a> {
     pub fn new(folder: &'a Folder) -> Self {
-        Self { folder, window: None, frames_read: Vec::new() }
+        Self { folder, window: None, frames_read: Vec::new(), read_bytes: 0 }
     }
 
     /// The commit that `at` names, checked against its digest.
@@ -83,6 +85,7 @@ impl<'a> LogReader<'a> {
             let is_near = window.last_offset.checked_sub(end).is_some_and(|gap| gap < NEAR_BYTES);
             let start = if is_near { offset.min(end.saturating_sub(WINDOW_BYTES)) } else { offset };
             let bytes = read_exact(&*window.file, start, (end - start) as usize)?;
+            self.read_bytes += (end - start).max(NEAR_BYTES);
             (window.start, window.bytes) = (start, bytes.ok_or_else(|| mismatch(MismatchKind::Rewound))?);
         }
         window.last_offset = offset;

@@ -9,6 +9,7 @@ mod diagnose;
 mod ends;
 mod gaps;
 mod log;
+mod past;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -25,15 +26,18 @@ pub use self::{
 };
 use crate::{
     DATABASES, Error, Extent, Folder, Pins, Region, Space,
+    docket::Docket,
     format::{
         commit::{Checkpoint, Commit, Link, Summary},
         entry::Entry,
         frame::Place,
         shelf::Shelves,
+        space,
     },
     region::{self, state::State, table::Table, tail::Tail},
     segment::Segment,
     tree::{Source, Tree},
+    txn::RESTORED_AT,
 };
 
 /// A version that a folder was found to hold.
@@ -44,6 +48,8 @@ pub struct Opened {
     table: Table,
     tail: Tail,
     shelves: Shelves,
+    docket: Docket,
+    restored_at: Option<u64>,
     /// Where the frames lie that the commits were read from.
     log: Vec<(SegmentId, u64)>,
 }
@@ -65,6 +71,10 @@ impl Folder {
     }
 }
 
+fn of_a_later_release() -> Error {
+    Error::Io("the region was written by a later release".into())
+}
+
 impl Opened {
     fn empty(folder: &Folder, version: Version) -> Self {
         let tree = Summary { folded: version.number, ..Summary::default() };
@@ -76,6 +86,8 @@ impl Opened {
             table: Table::default(),
             tail,
             shelves: Shelves::default(),
+            docket: Docket::default(),
+            restored_at: None,
             log: Vec::new(),
         }
     }
@@ -83,6 +95,7 @@ impl Opened {
     pub(crate) fn read(folder: &Folder, version: Version) -> Result<Self, Error> {
         let (mut reader, mut at) = (LogReader::new(folder), version);
         let (mut checkpoint, mut runs) = (None::<Checkpoint>, Vec::new());
+        let mut dockets = Vec::new();
         // Each segment's longest link and newest user.
         let mut uses = BTreeMap::<u32, (Link, u64)>::new();
         let mut note_use = |link: Link, user: u64| {
@@ -90,9 +103,10 @@ impl Opened {
             (longest.len, *newest) = (longest.len.max(link.len), user.max(*newest));
         };
         while at.number > checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.tree.folded) {
-            let Commit { header, run, .. } = reader.commit(&at)?;
+            let Commit { header, docket, run, .. } = reader.commit(&at)?;
             let own = Link { number: header.segment, id: at.segment, len: at.offset + u64::from(at.len) };
             header.links.into_iter().chain([own]).for_each(|link| note_use(link, at.number));
+            dockets.extend((checkpoint.is_none() && !docket.is_empty()).then(|| docket.to_vec()));
             checkpoint = checkpoint.or(header.checkpoint);
             runs.push(Bytes::copy_from_slice(&run));
             at = header.previous.version(&at);
@@ -115,31 +129,39 @@ impl Opened {
             opened.table.segments.get(&root)?.read_node(&root)?;
         }
         runs.into_iter().rev().for_each(|run| opened.tail.push(0, run, std::iter::repeat((None, 0))));
+        dockets.iter().rev().try_for_each(|it| opened.docket.replay(it)).ok_or_else(of_a_later_release)?;
         opened.shelves = opened.read_shelves()?;
+        let restored_at = opened.get(Space::System, RESTORED_AT)?;
+        opened.restored_at = restored_at.and_then(|time| time.first_chunk().copied()).map(u64::from_le_bytes);
         Ok(opened)
     }
 
-    fn read_shelves(&self) -> Result<Shelves, Error> {
+    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>, Error> {
+        let key = space::key(space as u8, key);
         let (tree, pins) = (Tree::new(&self.tree, self.table.segments.clone()), &mut Pins::default());
         let mut source = Source::Disk { pins, limit_bytes: u64::MAX };
-        let mut get = |space: Space| {
-            let blob = match self.tail.get(&[space as u8]) {
-                Some((_, entry)) => self.table.segments.blob(entry)?,
-                None if self.tree.totals.count(space as u8) > 0 => tree.get(&mut source, &[space as u8])?,
-                None => None,
-            };
-            blob.map(|blob| source.value(&blob)).transpose()
+        let blob = match self.tail.get(&key) {
+            Some((_, entry)) => self.table.segments.blob(entry)?,
+            None if self.tree.totals.count(space as u8) > 0 => tree.get(&mut source, &key)?,
+            None => None,
         };
-        if let Some(stored) = get(Space::Shelves)? {
-            return Shelves::decode(&stored)
-                .ok_or_else(|| Error::Io("the region was written by a later release".into()));
+        blob.map(|blob| source.value(&blob)).transpose()
+    }
+
+    fn read_shelves(&self) -> Result<Shelves, Error> {
+        if let Some(stored) = self.get(Space::Shelves, b"")? {
+            return Shelves::decode(&stored).ok_or_else(of_a_later_release);
         }
         let mut shelves = Shelves::default();
         // Releases up to 0.5.0 flushed their one database in place, under this key.
-        if get(Space::Flush)?.is_some() {
+        if self.get(Space::Flush, b"")?.is_some() {
             shelves.0.swap(0, DATABASES.into());
         }
         Ok(shelves)
+    }
+
+    pub fn version(&self) -> Version {
+        self.version
     }
 
     pub fn needs(&self) -> Vec<Extent> {
@@ -194,9 +216,9 @@ impl Opened {
 
     /// No I/O: segments are created by the first write. Call it only after this generation's fence.
     pub fn begin(self, generation: u64, quota_bytes: u64) -> Region {
-        let Self { folder, version, tree, table, tail, shelves, .. } = self;
+        let Self { folder, version, tree, table, tail, shelves, docket, restored_at, .. } = self;
         let mut state = State::new(folder.store().clone(), version, tree, table, tail);
-        state.shelves = shelves;
+        (state.shelves, state.marks.docket) = (shelves, docket);
         let (state, is_reshelved) = (Mutex::new(state), (shelves != Shelves::default()).into());
         Region(Arc::new(region::Shared {
             faults: folder.faults(),
@@ -204,6 +226,7 @@ impl Opened {
             generation,
             quota_bytes,
             is_reshelved,
+            restored_at,
             state,
         }))
     }

@@ -17,6 +17,7 @@ use crate::{
     },
     segment::{Appender, Segment},
     store::cache::{Block, MAX_CACHED_BYTES},
+    txn::marks::MEAGRE_BYTES,
 };
 
 /// Waiting this long for the lock costs about as much as handing the commit to another thread.
@@ -104,12 +105,17 @@ impl Region {
             bulk.extend(added.inspect(|&extent| needs.push(extent)));
             Checkpoint { tree, segments: state.table.listing() }
         });
+        if checkpoint.is_some() && state.room().is_full() {
+            state.marks.docket.shrink_to(MEAGRE_BYTES);
+            state.marks.charge();
+        }
+        let docket = state.marks.docket.seal(checkpoint.is_some());
         let (previous, is_read) = (Previous::new(&state.head, log.segment.id), state.tail_was_read);
         drop(state);
 
         let run = self.append_values(&mut log, &changes);
         let header = Header { number, segment: log.segment.number, previous, links, checkpoint };
-        let version = append_commit(&mut log, stamp, &header, &run);
+        let version = append_commit(&mut log, stamp, &header, &docket, &run);
         let chunks = log.take();
         let buffered = log.segment.buffer(chunks);
         needs.retain(|extent| extent.segment != log.segment.id);
@@ -123,6 +129,9 @@ impl Region {
         (state.head, state.log, state.sealing) = (version, Some(log), None);
         let before = state.tail.disk_bytes;
         state.tail.push(number, run, changes.map.values().map(|change| (change.replaced, change.basis)));
+        if header.checkpoint.is_none() {
+            state.tail.count_docket(docket.len());
+        }
         let bytes = state.tail.disk_bytes - before;
         state.upkeep.record_commit(self.config(), bytes);
         state.charge();
@@ -183,8 +192,14 @@ impl Region {
     }
 }
 
-fn append_commit(log: &mut Appender, stamp: Option<Stamp>, header: &Header, run: &[u8]) -> Version {
-    let bytes = Commit::encode(stamp, header, run);
+fn append_commit(
+    log: &mut Appender,
+    stamp: Option<Stamp>,
+    header: &Header,
+    docket: &[u8],
+    run: &[u8],
+) -> Version {
+    let bytes = Commit::encode(stamp, header, docket, run);
     let mut pieces = bytes.chunks(PIECE_BYTES);
     let last = pieces.next_back().expect("a commit has a header");
     let earlier: Vec<_> = pieces.map(|piece| log.append(Kind::Logged, piece)).collect();

@@ -2,6 +2,7 @@
 
 pub mod changes;
 mod commit;
+mod recent;
 pub mod state;
 pub mod table;
 pub mod tail;
@@ -40,6 +41,8 @@ pub(crate) struct Shared {
     pub quota_bytes: u64,
     /// Some database may be on another shelf than that of its number. It is set under the lock, and for good.
     pub is_reshelved: AtomicBool,
+    /// The time of the last restore.
+    pub restored_at: Option<u64>,
     pub state: Mutex<State>,
 }
 

@@ -19,7 +19,7 @@ use keelbox_chain::Version;
 use keelbox_store::Room;
 use tokio::time::Instant;
 
-use super::{changes::Changes, table::Table, tail::Tail, uploads::Uploads};
+use super::{changes::Changes, recent::RecentLookups, table::Table, tail::Tail, uploads::Uploads};
 use crate::{
     Blob, Error, Extent,
     chore::{Upkeep, policy},
@@ -27,7 +27,7 @@ use crate::{
     segment::Appender,
     store,
     tree::Tree,
-    txn::{Expired, Gaps, Watches, room::Overdraft},
+    txn::{Expired, Gaps, Watches, marks::Marks, room::Overdraft},
 };
 
 pub struct State {
@@ -64,6 +64,8 @@ pub struct State {
     pub watches: Watches,
     pub expired: Expired,
     pub gaps: Gaps,
+    pub recent: RecentLookups,
+    pub marks: Marks,
     /// For this many more commits, writes look up what they replace, so that exact totals can catch up.
     pub exact_commits: u32,
     /// Since the last checkpoint began, something was read from the tail, or from the tree. Then what is
@@ -74,6 +76,8 @@ pub struct State {
     pub failure: Option<Error>,
     /// This region's part of the store's `unfolded_bytes`.
     charged_bytes: u64,
+    /// And of its `tail_disk_bytes`.
+    charged_disk_bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -115,11 +119,14 @@ impl State {
             watches: Watches::default(),
             expired: Expired::default(),
             gaps: Gaps::default(),
+            recent: RecentLookups::default(),
+            marks: Marks::default(),
             exact_commits: 0,
             tail_was_read: false,
             tree_was_read: false,
             failure: None,
             charged_bytes: 0,
+            charged_disk_bytes: 0,
         };
         state.charge();
         state
@@ -219,12 +226,16 @@ impl State {
         let bytes = self.unfolded_memory_bytes();
         self.store.unfolded_bytes.fetch_add(bytes.wrapping_sub(self.charged_bytes), Relaxed);
         self.charged_bytes = bytes;
+        let bytes = self.tails().map(|tail| tail.disk_bytes).sum::<u64>();
+        self.store.tail_disk_bytes.fetch_add(bytes.wrapping_sub(self.charged_disk_bytes), Relaxed);
+        self.charged_disk_bytes = bytes;
     }
 }
 
 impl Drop for State {
     fn drop(&mut self) {
         self.store.unfolded_bytes.fetch_sub(self.charged_bytes, Relaxed);
+        self.store.tail_disk_bytes.fetch_sub(self.charged_disk_bytes, Relaxed);
         self.store.regions.fetch_sub(1, Relaxed);
     }
 }

@@ -77,7 +77,7 @@ impl Table {
     /// A new, unlisted segment. Its file is made by the first write.
     pub fn create(&mut self, folder: &Folder, generation: u64, wanted_bytes: u64) -> Appender {
         let limit_bytes = segment_bytes(folder.store(), wanted_bytes);
-        let id = SegmentId::new(generation, folder.store().machine.random(), self.is_restoring);
+        let id = folder.new_segment(generation, self.is_restoring);
         folder.account_for(id, u64::MAX);
         let segment = Segment::new(folder, self.next_number, Extent { segment: id, len: 0 }, 0);
         self.next_number = self.next_number.checked_add(1).expect("segment numbers last");

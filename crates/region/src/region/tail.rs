@@ -115,6 +115,12 @@ impl Tail {
         Self { expected_keys: self.index.len(), ..Self::new(self.hasher.clone()) }
     }
 
+    /// Counts a commit's changes to the docket, which a boot must read and hold until a checkpoint has replaced them.
+    pub fn count_docket(&mut self, bytes: usize) {
+        self.disk_bytes += bytes as u64;
+        self.memory_bytes += bytes as u64;
+    }
+
     pub fn is_empty(&self) -> bool {
         self.runs.is_empty()
     }

@@ -218,12 +218,13 @@ impl Region {
         uploads.leaving_bytes > 0 || uploads.claims.iter().any(is_watched)
     }
 
-    /// For a generation that retires: a blocking job that keeps its staged values readable, if it has any.
+    /// For a generation that retires: keeps its staged values readable. The blocking job does so against other processes too.
     pub fn keep_uploads_open(&self) -> Option<impl FnOnce() + Send + use<>> {
         let State { uploads, table, .. } = &*self.0.state.lock();
         let claimed = table.all().filter_map(|it| Some((it, uploads.claims.get(&it.number)?)));
         let segments = Vec::from_iter(claimed.map(|(segment, claim)| {
             segment.count_for(Transfer::Upload, claim.held_bytes());
+            segment.outlast();
             segment.clone()
         }));
         (!segments.is_empty()).then_some(move || segments.iter().for_each(|segment| segment.keep_open()))

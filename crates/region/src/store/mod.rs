@@ -35,8 +35,12 @@ pub(crate) struct Shared {
     pub unfolded_bytes: AtomicU64,
     /// Of the memory for those.
     given_up_bytes: AtomicU64,
+    /// What those take of the disk, and so what booting every region would read.
+    pub tail_disk_bytes: AtomicU64,
     pub regions: AtomicU64,
     pub running_chores: AtomicU64,
+    /// The memory that chores' hauls hold between their steps.
+    pub hauled_bytes: AtomicU64,
     pub outlasting: Outlasting,
 }
 
@@ -45,6 +49,8 @@ pub struct StoreStats {
     pub cache_bytes: u64,
     /// Memory held by commits that no checkpoint has folded.
     pub unfolded_bytes: u64,
+    /// Memory held by entries whose values are being moved.
+    pub hauled_bytes: u64,
     pub open_files: usize,
     pub free_bytes: u64,
     /// Only deletes and cleaning may write.
@@ -69,8 +75,10 @@ impl Store {
             hasher: ahash::RandomState::with_seeds(a, b, c, d),
             unfolded_bytes: AtomicU64::new(0),
             given_up_bytes: AtomicU64::new(0),
+            tail_disk_bytes: AtomicU64::new(0),
             regions: AtomicU64::new(0),
             running_chores: AtomicU64::new(0),
+            hauled_bytes: AtomicU64::new(0),
             outlasting: Outlasting::default(),
             files,
             machine,
@@ -80,7 +88,7 @@ impl Store {
 
     /// `<disk>/tenants/<name>/`. No I/O. Handles on the same tenant share their state.
     pub fn folder(&self, name: &TenantName, id: TenantId, key: &TenantKey) -> Folder {
-        Folder::new(self.0.files.folder(name, id, key), self.0.clone())
+        Folder::new(self.0.files.folder(name, id, key), self.0.clone(), key)
     }
 
     pub fn files(&self) -> keelbox_store::Store {
@@ -102,9 +110,13 @@ impl Store {
         bytes - of_cache - of_unfolded
     }
 
-    /// The memory of commits that wait for a disk or a mirror, and of unfolded ones beyond their own budget.
+    pub fn empty_cache(&self) {
+        self.0.cache.blocks.clear();
+    }
+
+    /// The memory of commits that wait for a disk or a mirror, and of unfolded ones and hauls beyond their budget.
     pub fn backlog_bytes(&self) -> u64 {
-        let unfolded_bytes = self.0.unfolded_bytes.load(Relaxed);
+        let unfolded_bytes = self.0.unfolded_bytes.load(Relaxed) + self.0.hauled_bytes.load(Relaxed);
         self.0.files.kept_bytes() + unfolded_bytes.saturating_sub(self.0.unfolded_limit_bytes())
     }
 
@@ -112,6 +124,7 @@ impl Store {
         StoreStats {
             cache_bytes: self.0.cache.bytes(),
             unfolded_bytes: self.0.unfolded_bytes.load(Relaxed),
+            hauled_bytes: self.0.hauled_bytes.load(Relaxed),
             open_files: self.0.cache.files.len(),
             free_bytes: self.0.headroom.free_bytes(),
             is_full: self.0.headroom.is_full(),

@@ -31,6 +31,8 @@ pub struct Leaf<'a> {
     pub place: Option<Place>,
     /// The least key of the next leaf.
     pub upper: Option<&'a [u8]>,
+    /// Of its keys. It is empty if no branch has one.
+    pub filter: &'a [u8],
 }
 
 impl Finger {
@@ -67,6 +69,7 @@ impl Finger {
         Ok(Leaf {
             place: branches.last().map_or(self.root, |(node, index)| Some(node.child(*index))),
             upper: branches.iter().rev().find_map(|(node, index)| node.key(index + 1)),
+            filter: branches.last().map_or(&[], |(node, index)| node.filter(*index)),
         })
     }
 

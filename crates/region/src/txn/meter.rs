@@ -98,7 +98,10 @@ impl Txn<'_> {
 
     /// The memory that its writes take until they are durable: once as they are, and once sealed.
     pub fn commit_bytes(&self) -> u64 {
-        2 * self.writes.bytes + self.writes.table_bytes() + self.writes.order_bytes + self.touched.bytes
+        2 * (self.writes.bytes + self.mark_bytes())
+            + self.writes.table_bytes()
+            + self.writes.order_bytes
+            + self.touched.bytes
     }
 
     /// Counts work that the body is about to do by itself, such as matching a pattern.

@@ -9,6 +9,7 @@ mod basis;
 mod databases;
 mod expired;
 mod gaps;
+pub(crate) mod marks;
 mod meter;
 mod plain;
 mod removals;
@@ -37,6 +38,7 @@ pub use self::{
 use crate::{
     Blob, Error, MAX_KEY_BYTES, Pins, Region, Space,
     blob::Location,
+    docket::Mark,
     format::{
         entry::{Key, Size},
         shelf::space_of,
@@ -91,6 +93,7 @@ pub struct Txn<'a> {
     time: Time,
     /// It has counted the keys that had expired by this time.
     counted_at: Option<u64>,
+    mark: Option<Mark>,
 }
 
 impl Region {
@@ -163,6 +166,7 @@ impl<'a> Txn<'a> {
             is_plain: false,
             time: Time::default(),
             counted_at: None,
+            mark: None,
         }
     }
 
@@ -186,6 +190,7 @@ impl<'a> Txn<'a> {
             return Err(Error::ForeignBlob);
         }
         self.admit()?;
+        let mark_bytes = self.mark_bytes();
         self.access.with(|state| {
             if state.open.bytes > MAX_OPEN_COMMIT_BYTES {
                 return Err(Error::TooLarge { what: "the open commit", limit_bytes: MAX_OPEN_COMMIT_BYTES });
@@ -198,6 +203,8 @@ impl<'a> Txn<'a> {
                 *newest = basis.min(state.sealed + 1).max(*newest);
             }
             state.open.absorb(&mut self.writes);
+            state.open.bytes += mark_bytes;
+            state.note_write(self.mark.take(), self.time.heard);
             state.expired.report(self.counted_at.unwrap_or(0));
             self.touched.keys.iter().for_each(|key| state.watches.touch(key));
             state.writes += 1;
@@ -231,6 +238,18 @@ impl<'a> Txn<'a> {
             self.access.let_go();
         }
         self.source.value(blob)
+    }
+
+    /// [`read`](Self::read), or `None` if that would need the disk. The caller is then to read it after the transaction.
+    pub fn read_if_at_hand(&mut self, blob: &Blob) -> Result<Option<Bytes>, Error> {
+        // A dry run is to fetch only what the real one cannot do without.
+        if blob.is_on_disk() && self.access.mode == Mode::Dry {
+            return self.spend_reading(0, blob.len() as u64).map(|()| None);
+        }
+        match self.read(blob) {
+            Err(Error::Cold) if self.shortage().is_none() => Ok(None),
+            read => read.map(Some),
+        }
     }
 
     /// Needs no disk, unless the tenant is near its quota or its keys are being counted.
@@ -351,6 +370,7 @@ impl<'a> Txn<'a> {
         self.choice.shelves = None;
         self.touched = watch::Touched::default();
         self.foreign.clear();
+        self.mark = None;
     }
 
     pub fn generation(&self) -> u64 {
@@ -396,6 +416,15 @@ impl<'a> Txn<'a> {
         self.rest_on(basis);
         match lookup {
             Lookup::Found(value) => Ok(value),
+            // Others wait for this one.
+            Lookup::InTree(tree) if self.access.mode == Mode::Exclusive => {
+                if let Some(value) = self.access.peek(|state| state.recent.get(basis, key)) {
+                    return Ok(value);
+                }
+                let value = tree.get(&mut self.source, key)?;
+                self.access.peek(|state| state.recent.note(basis, key, &value));
+                Ok(value)
+            }
             Lookup::InTree(tree) => {
                 self.access.let_go();
                 tree.get(&mut self.source, key)

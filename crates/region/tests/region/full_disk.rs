@@ -33,6 +33,8 @@ struct Host {
     region: Region,
     mirrors: Vec<Folder>,
     chore: Option<Chore>,
+    /// The most turns for which writers have been held.
+    longest_hold: u32,
 }
 
 impl Host {
@@ -44,7 +46,13 @@ impl Host {
         let stores: Vec<_> = (0..copies).map(store).collect();
         stores.iter().for_each(|store| store.check_space());
         let region = rig::folder(&stores[0]).open(&keelbox_chain::Version::EMPTY).unwrap().begin(1, u64::MAX);
-        Self { mirrors: stores[1..].iter().map(rig::folder).collect(), stores, region, chore: None }
+        Self {
+            mirrors: stores[1..].iter().map(rig::folder).collect(),
+            stores,
+            region,
+            chore: None,
+            longest_hold: 0,
+        }
     }
 
     fn ship(&self, chunks: &[Chunk]) {
@@ -75,7 +83,7 @@ impl Host {
     fn wait_while_held(&mut self) {
         let mut turns = 0..20_000;
         while self.turn() && self.region.holds_writers() {
-            turns.next().expect("writers are not held for good");
+            self.longest_hold = self.longest_hold.max(turns.next().expect("writers are not held for good"));
         }
     }
 
@@ -123,6 +131,8 @@ fn fill_and_delete(copies: usize, value_bytes: usize) {
     }
     while host.turn() {}
     assert!(host.region.stats().disk_bytes < DISK_BYTES / 16, "{:?}", host.region.stats());
+    // B2360. One round of thin cleaning after another held them for 1,500 turns.
+    assert!(copies > 1 || host.longest_hold < 400, "writers were held for {} turns", host.longest_hold);
 }
 
 #[test]

@@ -9,9 +9,12 @@ use std::{fs, path::Path};
 use bytes::Bytes;
 use keelbox_chain::{Era, Milestone, Stamp, Version};
 use keelbox_machine::{Disk, Open, memory::MemoryDisk};
-use keelbox_region::{Config, Space};
+use keelbox_region::{Config, Space, docket::Finding};
 
-use crate::rig::{self, Contents, DISK, Rig, transact};
+use crate::{
+    docket,
+    rig::{self, Contents, DISK, Rig, transact},
+};
 
 /// In every space: values in leaves, in commits and staged.
 fn records() -> impl Iterator<Item = (Space, Vec<u8>, Bytes)> {
@@ -55,6 +58,15 @@ fn golden_files_open_whole() {
         let has_shelves = !golden.ends_with("v1") && !golden.ends_with("v2");
         assert_eq!(shelved.unwrap().value, (has_shelves.into(), has_shelves.then(|| "shelved".into())));
         assert!(rig::contents(&region).unwrap() == expected());
+        let has_docket = golden.ends_with("v5");
+        for (client, number, reply) in [(0, 5, "folded"), (1, 7, "in the tail")] {
+            let expected = if has_docket {
+                Finding::Answered(docket::kept(number, &reply.into()))
+            } else {
+                Finding::New
+            };
+            assert_eq!(docket::find(&region, client, number), expected);
+        }
         formats += 1;
     }
     assert!(formats > 0);
@@ -70,6 +82,7 @@ fn write_golden_files() {
         txn.swap(3, 15)
     })
     .unwrap();
+    transact(&rig.region, |txn| docket::enter(txn, 0, 5, &"folded".into())).unwrap();
     for (index, (space, key, value)) in records().enumerate() {
         let blob = if index % 4 == 0 { rig.region.stage(value).unwrap().0 } else { value.into() };
         transact(&rig.region, |txn| txn.put_blob(space, &key, blob.clone())).unwrap();
@@ -81,6 +94,7 @@ fn write_golden_files() {
     }
     rig.reboot(u64::MAX);
     transact(&rig.region, |txn| {
+        docket::enter(txn, 1, 7, &"in the tail".into())?;
         records().step_by(10).try_for_each(|(space, key, _)| txn.delete(space, &key).map(drop))?;
         long_records().try_for_each(|(space, key, value)| txn.put(space, &key, value))
     })

@@ -60,6 +60,31 @@ fn a_program_that_takes_all_the_room_that_it_finds_does_not_get_the_whole_ballas
     rig.assert_intact();
 }
 
+#[test]
+fn a_chore_gets_ballast_for_its_new_files_when_the_last_of_a_quota_keeps_being_taken() {
+    let config = Config { reserve_bytes: 2 << 20, ballast_bytes: 1 << 20, ..Config::default() };
+    let mut rig = Rig::new(config);
+    (0..16).for_each(|key| rig.put(&key.to_string(), vec![1; 10_000].into()));
+    rig.commit();
+    rig.store.check_space();
+    let other = rig.disk.open(&Path::new(DISK).join("other"), Open::OrCreate).unwrap();
+    other.allocate(32 << 20).unwrap();
+    let quota_bytes = rig.disk.used_bytes();
+    rig.disk.set_quota(Some(quota_bytes));
+    rig.store.headroom().explain(other.write_at(b"x", 32 << 20).unwrap_err());
+    let fill =
+        |rig: &Rig| other.truncate(other.size().unwrap() + quota_bytes - rig.disk.used_bytes()).unwrap();
+    for key in 0..15 {
+        fill(&rig);
+        rig.delete(&key.to_string());
+        rig.commit();
+    }
+    fill(&rig);
+    assert!(rig.run_chore(true));
+    rig.settle(true);
+    rig.assert_intact();
+}
+
 fn nearly_full(free_bytes: u64) -> Rig {
     let mut rig = Rig::new(Config { ballast_bytes: 128 << 10, ..Config::default() });
     rig.disk.set_capacity(Some(8 << 20));

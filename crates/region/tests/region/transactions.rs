@@ -154,6 +154,23 @@ fn a_blob_from_before_a_reboot_cannot_be_named() {
     assert!(matches!(result, Err(Error::ForeignBlob)));
 }
 
+/// B2740. The holder does nothing between the end of its generation and the removal.
+#[test]
+fn a_blob_that_outlasts_its_generation_outlasts_its_file() {
+    let value = Bytes::from(vec![1; 100_000]);
+    for outlasts in [false, true] {
+        let rig = Rig::new(Config::tiny());
+        let (blob, _) = rig.region.stage(value.clone()).unwrap();
+        if outlasts {
+            blob.outlast();
+        }
+        let folder = rig::folder(&rig.store);
+        folder.remove_strays(&folder.strays(rig.generation + 1, &[]).unwrap()).unwrap();
+        assert!(rig::segment_files(&rig.disk).is_empty());
+        assert_eq!(blob.read().ok(), outlasts.then(|| value.clone()));
+    }
+}
+
 /// Runs `body`, and has another transaction write "a" and "b" the first time that it calls its second argument.
 fn overtaken<T>(rig: &Rig, body: impl Fn(&mut Txn<'_>, &dyn Fn()) -> Result<T, Error>) -> Applied<T> {
     let is_first = AtomicBool::new(true);

@@ -1,6 +1,6 @@
 //! Commands about the server and the connection, most of which stock clients send unasked.
 
-use std::fmt::Display;
+use std::{fmt::Display, time::Duration};
 
 use bytes::Bytes;
 use keelbox_chain::TenantName;
@@ -16,6 +16,7 @@ use crate::{
     glob,
     message::{Scope, Subscriptions},
     reply::{Dialect, Reply, quote},
+    stay::roll::Card,
 };
 
 const SETTINGS: [(&str, &str); 5] = [
@@ -86,7 +87,12 @@ impl Profile {
                 self.library[index] = label(text, quote(field))?;
                 Reply::OK
             }
-            ("client", [verb]) if is(verb, "info") => self.describe(tenant, dialect, now),
+            ("client", [verb]) if is(verb, "info") => {
+                Reply::Text(self.card(dialect, now).line(tenant, "client|info", Duration::ZERO))
+            }
+            ("client", [verb, ..]) if is(verb, "tracking") => Reply::error(
+                "ERR unknown subcommand 'tracking' of 'client': a host could keep a client's cache stale, so turn that cache off",
+            ),
             ("config", [verb, patterns @ ..]) if is(verb, "get") => config(patterns)?,
             ("command", []) => Reply::Array(table::all().map(describe).collect()),
             ("command", [verb]) if is(verb, "count") => Reply::count(table::all().count()),
@@ -99,19 +105,16 @@ impl Profile {
         })
     }
 
-    /// The host chooses what addresses the enclave sees, so there are none here.
-    fn describe(&self, tenant: &TenantName, dialect: Dialect, now: Instant) -> Reply {
-        let [name, library, version] = [&self.name, &self.library[0], &self.library[1]]
-            .map(|text| String::from_utf8_lossy(text.as_deref().unwrap_or_default()));
-        let [sub, psub, ssub] = Scope::ALL.map(|scope| self.subscriptions.of(scope).len());
-        Reply::Text(format!(
-            "id={} name={name} age={} idle=0 flags=N db={} sub={sub} psub={psub} ssub={ssub} multi=-1 cmd=client|info \
-             user={tenant} redir=-1 resp={} lib-name={library} lib-ver={version}\n",
-            self.id,
-            (now - self.began).as_secs(),
-            self.database,
-            dialect as u8
-        ))
+    pub fn card(&self, dialect: Dialect, now: Instant) -> Card {
+        Card {
+            id: self.id,
+            age_secs: (now - self.began).as_secs() as u32,
+            names: [&self.name, &self.library[0], &self.library[1]].map(|it| it.clone().unwrap_or_default()),
+            database: self.database,
+            subscriptions: Scope::ALL.map(|scope| self.subscriptions.of(scope).len()),
+            dialect,
+            is_eager: false,
+        }
     }
 
     pub fn greeting(&self, dialect: Dialect) -> Reply {

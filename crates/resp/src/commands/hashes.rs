@@ -62,7 +62,7 @@ pub fn hsetnx(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 
 pub fn hget(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let (_, value) = field(call, words)?;
-    call.read(value.as_ref())
+    call.reply_with(value)
 }
 
 pub fn hmget(call: &mut Call, words: &[Bytes]) -> Result<Reply> {

@@ -162,7 +162,7 @@ fn lindex(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let list = List::open(&mut call.keys, &words[1])?;
     let index = if list.0.exists() { index_in(&list, &words[2])? } else { None };
     let value = index.map(|index| list.get(call.keys.txn, index)).transpose()?;
-    call.read(value.as_ref())
+    call.reply_with(value)
 }
 
 fn index_in(list: &List, text: &[u8]) -> Result<Option<u64>> {

@@ -6,6 +6,7 @@
 pub mod about;
 mod arguments;
 pub mod blocking;
+pub mod clients;
 mod combining;
 mod expiry;
 mod float;
@@ -36,6 +37,7 @@ use crate::{
     parser::{ARGUMENT_OVERHEAD_BYTES, Limits, integer},
     reply::{Dialect, Reply},
     room::{MAX_REPLY_BYTES, Room},
+    runner::SHORT_READ_BYTES,
     stay::Stay,
 };
 
@@ -68,6 +70,8 @@ pub struct Call<'a, 'txn> {
     pub has_unstored_script: bool,
     /// The client's credential is.
     pub is_read_only: bool,
+    /// A command that only reads may leave its reply [unread](Reply::Unread).
+    pub may_leave_unread: bool,
 }
 
 impl Command {
@@ -225,6 +229,23 @@ impl Call<'_, '_> {
     fn read(&mut self, value: Option<&Blob>) -> Result<Reply> {
         self.hold(Reply::string_bytes(value.map_or(0, Blob::len)))?;
         Ok(Reply::String(value.map(|value| self.keys.txn.read(value)).transpose()?))
+    }
+
+    /// [`read`](Self::read), for a value that is the command's whole reply.
+    fn reply_with(&mut self, value: Option<Blob>) -> Result<Reply> {
+        // A reply that the docket would store must be there when the next write runs.
+        let may_wait = self.may_leave_unread && self.keys.is_reading && !self.is_in_script;
+        match value {
+            Some(value) if may_wait && value.len() > SHORT_READ_BYTES => {
+                self.hold(Reply::string_bytes(value.len()))?;
+                Ok(self
+                    .keys
+                    .txn
+                    .read_if_at_hand(&value)?
+                    .map_or_else(|| Reply::Unread(value.into()), Reply::string))
+            }
+            value => self.read(value.as_ref()),
+        }
     }
 
     /// The value of a key that has been found to be a string or missing, as a part of the reply.

@@ -103,6 +103,11 @@ fn store(call: &mut Call, words: &[Bytes], value: &Bytes, options: Options) -> R
     Ok((holds, old))
 }
 
+/// Whether a `SET` has no option but a lifetime.
+pub fn only_replaces(words: &[Bytes]) -> bool {
+    words.len() == 3 || words.len() == 5 && Unit::named(&words[3]).is_some()
+}
+
 pub fn set(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let (is_stored, old) = store(call, words, &words[2], Options::parse(&words[3..], true)?)?;
     Ok(old.unwrap_or(if is_stored { Reply::OK } else { Reply::NIL }))
@@ -124,6 +129,10 @@ pub fn getset(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 }
 
 pub fn get(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
+    // A long pipeline's values have been read ahead instead.
+    if call.may_leave_unread {
+        return call.keys.string_blob(&words[1]).and_then(|value| call.reply_with(value));
+    }
     let value = call.keys.string(&words[1])?;
     call.room.take(Reply::String(value))
 }

@@ -76,8 +76,8 @@ pub enum Effect {
 pub enum Fetch {
     /// Whether it exists, and its kind and expiry.
     Entry,
-    /// Nothing, if the request has at most so many words and the tenant has only plain strings. Otherwise its entry.
-    NothingUpTo(usize),
+    /// Only its kind and expiry, if this says that the request replaces it whatever it holds. Otherwise its entry.
+    MetaIf(fn(&[Bytes]) -> bool),
     Value,
     /// Every `step`th word from the third may be a member, and this gives the name of its entry.
     Members {
@@ -137,11 +137,16 @@ impl Spec {
         self.fetching(Fetch::Members { step, entry })
     }
 
+    /// Whether a conversation can refuse it without looking at its words. It keeps the scripts that it refuses.
+    pub fn is_plain(&self) -> bool {
+        self.role == Role::Keys && self.name != "script" && !scripts::has(self)
+    }
+
     pub const fn blocking(self) -> Self {
         Self { may_block: |_| true, ..self }
     }
 
-    const fn about_the_server(self) -> Self {
+    pub const fn about_the_server(self) -> Self {
         Self { touches_keys: false, ..self }
     }
 }
@@ -196,15 +201,15 @@ pub fn all() -> impl Iterator<Item = &'static Spec> {
 /// Those on strings, hashes, keys and the connection.
 #[rustfmt::skip]
 static COMMANDS: &[Spec] = &[
-    in_place("set", -3, Keys::First, strings::set, "Stores a value, perhaps on a condition or for a time.").fetching(Fetch::NothingUpTo(3)),
+    in_place("set", -3, Keys::First, strings::set, "Stores a value, perhaps on a condition or for a time.").fetching(Fetch::MetaIf(strings::only_replaces)),
     reads("get", 2, Keys::First, strings::get, "Reads a value.").fetching(Fetch::Value),
     in_place("del", -2, Keys::All, keys::del, "Deletes keys."),
     in_place("incr", 2, Keys::First, strings::incr, "Adds one to a number.").fetching(Fetch::Value),
     reads("mget", -2, Keys::All, strings::mget, "Reads several values at one instant.").fetching(Fetch::Value),
-    writes("mset", -3, Keys::EveryOther, strings::mset, "Stores several values, all or none.").fetching(Fetch::NothingUpTo(usize::MAX)),
+    writes("mset", -3, Keys::EveryOther, strings::mset, "Stores several values, all or none.").fetching(Fetch::MetaIf(|_| true)),
     in_place("hset", -4, Keys::First, hashes::hset, "Stores fields of a hash.").fetching_members(2, Bytes::clone),
     reads("hget", 3, Keys::First, hashes::hget, "Reads a field of a hash.").fetching_members(1, Bytes::clone),
-    writes("setex", 4, Keys::First, strings::setex, "Stores a value for some seconds."),
+    writes("setex", 4, Keys::First, strings::setex, "Stores a value for some seconds.").fetching(Fetch::MetaIf(|_| true)),
     in_place("expire", -3, Keys::First, expiry::expire, "Gives a key some seconds to live."),
     other("multi", 1, Keys::None, Role::Multi, "Begins a transaction."),
     other("exec", 1, Keys::None, Role::Exec, "Runs the transaction, all or none of it."),
@@ -214,7 +219,7 @@ static COMMANDS: &[Spec] = &[
     reads("exists", -2, Keys::All, keys::exists, "Counts how many of the keys exist."),
     in_place("unlink", -2, Keys::All, keys::del, "Deletes keys."),
     in_place("setnx", 3, Keys::First, strings::setnx, "Stores a value if the key has none."),
-    writes("psetex", 4, Keys::First, strings::setex, "Stores a value for some milliseconds."),
+    writes("psetex", 4, Keys::First, strings::setex, "Stores a value for some milliseconds.").fetching(Fetch::MetaIf(|_| true)),
     writes("msetnx", -3, Keys::EveryOther, strings::msetnx, "Stores several values if none of the keys exists."),
     in_place("getset", 3, Keys::First, strings::getset, "Stores a value and gives the old one.").fetching(Fetch::Value),
     in_place("getex", -2, Keys::First, strings::getex, "Reads a value and changes when it expires.").fetching(Fetch::Value),
@@ -274,7 +279,7 @@ static COMMANDS: &[Spec] = &[
     other("auth", -2, Keys::None, Role::Login, "Binds the connection to a tenant."),
     other("hello", -1, Keys::None, Role::Login, "Chooses RESP2 or RESP3, and may log in."),
     other("quit", -1, Keys::None, Role::Quit, "Closes the connection after its last reply."),
-    other("client", -2, Keys::None, Role::About, "Names and describes the connection."),
+    other("client", -2, Keys::None, Role::About, "Names and describes the connection, or lists the tenant's."),
     other("select", 2, Keys::None, Role::Select, "Selects a database."),
     other("readonly", 1, Keys::None, Role::About, "Changes nothing: only the owner serves reads."),
     other("command", -1, Keys::None, Role::About, "Describes the commands."),
@@ -297,6 +302,9 @@ pub fn find(words: &[Bytes]) -> Result<&'static Spec, Reply> {
     let spec = named(&words[0]).ok_or_else(|| unknown(words))?;
     if !fits_arity(spec.arity, words) {
         return Err(wrong_arity(spec.name));
+    }
+    if spec.role == Role::About && spec.name == "client" && is(&words[1], "list") {
+        return Ok(&super::clients::LIST);
     }
     spec.keys.of(words).try_for_each(check_key).map(|()| spec)
 }

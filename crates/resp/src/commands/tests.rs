@@ -20,11 +20,13 @@ use crate::{
     stay::Stay,
 };
 
+mod cold;
 #[path = "../../../enclave/examples/support/mod.rs"]
 mod support;
 mod time;
 
 struct Rig {
+    disk: MemoryDisk,
     region: Region,
     timeline: Timeline,
     share: Share,
@@ -38,14 +40,26 @@ struct Outcome {
     commit_bytes: u64,
 }
 
+fn command(request: &str) -> Command {
+    let words: Vec<_> = request.split(' ').map(|word| Bytes::from(word.to_owned())).collect();
+    Command::Keys(table::find(&words).ok().unwrap(), words)
+}
+
 impl Rig {
     async fn new(config: Config) -> Self {
-        let (scratch, machine) = (tempfile::tempdir().unwrap(), MemoryDisk::new(1).machine());
+        let (scratch, disk) = (tempfile::tempdir().unwrap(), MemoryDisk::new(1));
+        let machine = disk.machine();
         let share = support::start(scratch.path()).await.unwrap().enclave.share(&"rig".parse().unwrap());
         let cursors = AllCursors::new(1 << 30).add(machine.clone(), share.empty_charge());
         let (store, key) = (Store::new(machine, Path::new("/disk"), config), TenantKey::from_bytes([9; 32]));
         let opened = store.folder(&"rig".parse().unwrap(), TenantId([7; 16]), &key).open(&Version::EMPTY);
-        Self { region: opened.unwrap().begin(1, u64::MAX), timeline: Timeline::default(), share, cursors }
+        Self {
+            disk,
+            region: opened.unwrap().begin(1, u64::MAX),
+            timeline: Timeline::default(),
+            share,
+            cursors,
+        }
     }
 
     /// With nobody else at work, one dry run must be enough.
@@ -55,8 +69,7 @@ impl Rig {
 
     /// `event` comes after the command, within its transaction.
     fn run_and(&self, request: &str, event: impl Fn()) -> Outcome {
-        let words: Vec<_> = request.split(' ').map(|word| Bytes::from(word.to_owned())).collect();
-        let command = Command::Keys(table::find(&words).ok().unwrap(), words);
+        let command = command(request);
         let moment =
             Moment { now: Some(0), doubt_millis: 0, counts_flushes: true, ticket: self.timeline.ticket() };
         let body = |txn: &mut Txn| {
@@ -66,7 +79,7 @@ impl Rig {
                 keys,
                 room,
                 cursors: &self.cursors,
-                stay: &Stay::new(&crate::stay::Budgets::new(0), 1),
+                stay: &Stay::new(&crate::stay::Budgets::new(0), &"tenant".parse().unwrap(), 1),
                 waiting: None,
                 dialect: Dialect::Resp3,
                 server_began: Instant::now(),
@@ -76,6 +89,7 @@ impl Rig {
                 has_run_script: false,
                 has_unstored_script: false,
                 is_read_only: false,
+                may_leave_unread: false,
             };
             match command.run(call).inspect(|_| event()) {
                 Ok(reply) => Ok((reply, txn.work(), txn.commit_bytes())),

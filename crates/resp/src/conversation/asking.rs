@@ -7,7 +7,8 @@ use keelbox_enclave::{Error, PATIENCE};
 use tokio::time::Instant;
 
 use super::{
-    Conversation, Stage,
+    Conversation, Habitat, Stage,
+    doubt::Postmark,
     flight::Arrival,
     library::TimeOut,
     multi::unguarded,
@@ -27,6 +28,8 @@ use crate::{
 /// How long a client hears nothing while a write is at stake. An owner that is well has answered by then, and one that is
 /// not has passed its deadline.
 pub const OWNER_PATIENCE: Duration = PATIENCE.saturating_add(Duration::from_millis(400));
+/// So much sooner than a host does `keelbox connect` give up, which leaves it time to answer within [`PATIENCE`].
+pub const HASTE: Duration = Duration::from_millis(600);
 /// An owner is listened to for this long at least before it is given up, since this host may have just been paused.
 const LEAST_SILENCE: Duration = Duration::from_millis(100);
 /// The longest reply that is kept back until it is whole.
@@ -39,6 +42,11 @@ pub struct Asked {
     pub batch: Arc<Batch>,
     pub done: usize,
     pub arrival: Arrival,
+    /// When its first request was taken.
+    pub began: Instant,
+    pub postmark: Option<Postmark>,
+    /// It had such a request when the last owner was lost.
+    pub is_in_doubt: bool,
     is_billed: bool,
     notice: Option<&'static [u8]>,
     /// The reply to its one request, whatever the owner says.
@@ -80,7 +88,7 @@ impl Asked {
     }
 
     /// Whether each request that has no reply may write.
-    fn writers(&self) -> impl Iterator<Item = bool> {
+    pub fn writers(&self) -> impl Iterator<Item = bool> {
         (self.done..self.batch.requests()).map(|index| self.batch.may_write(index..index + 1))
     }
 }
@@ -136,6 +144,9 @@ impl Conversation {
             batch,
             done: 0,
             arrival,
+            began: self.clock.now,
+            postmark: None,
+            is_in_doubt: false,
             is_billed: false,
             notice,
             instead: None,
@@ -147,7 +158,11 @@ impl Conversation {
 
     /// The next batch for the owner, which counts as sent from now on. This host last `woke` from a long pause at that time.
     pub fn next_order(&mut self, woke: impl FnOnce() -> Instant) -> Option<Order> {
-        let asked = self.asked.get(self.exchange.sent)?;
+        if self.exchange.sent == self.asked.len() || self.awaits_footing() || self.is_held {
+            return None;
+        }
+        let envelope = self.envelope(self.exchange.sent);
+        let asked = &self.asked[self.exchange.sent];
         let (deadline, bytes) = (self.flight.since(asked.arrival) + PATIENCE, asked.commands_bytes());
         let terms = Terms {
             may_write: self.clock.now < deadline && asked.arrival.earliest >= woke(),
@@ -157,7 +172,7 @@ impl Conversation {
         };
         self.exchange.sent += 1;
         self.exchange.unsent_bytes -= bytes;
-        Some(Order { batch: asked.batch.clone(), done: asked.done, bytes, deadline, terms })
+        Some(Order { batch: asked.batch.clone(), done: asked.done, bytes, deadline, terms, envelope })
     }
 
     /// What has come of the next batch, if that is long. `None` while an earlier one has yet to be sent.
@@ -178,9 +193,23 @@ impl Conversation {
         })
     }
 
+    /// Whether the owner has been given a request that it has yet to answer.
+    pub fn has_sent_any(&self) -> bool {
+        self.exchange.sent > 0
+    }
+
+    pub fn is_subscribed(&self) -> bool {
+        !self.profile.subscriptions.is_empty()
+    }
+
+    /// Whether it may have requests that no owner has been given.
+    pub fn has_unsent(&self) -> bool {
+        self.exchange.sent < self.asked.len() || self.inbox.has_requests()
+    }
+
     /// Input that has not been parsed may hold a write.
     pub fn is_urgent(&self) -> bool {
-        self.flight.has_written || self.inbox.has_requests()
+        self.flight.has_written || self.inbox.has_requests() || self.habitat == Habitat::Outpost
     }
 
     pub(super) fn awaits_write(&self) -> bool {
@@ -190,6 +219,12 @@ impl Conversation {
     /// When the oldest request came, or the client last had reason to start its time-out afresh.
     pub(super) fn waiting_since(&self) -> Option<Instant> {
         self.asked.front().map(|oldest| self.flight.since(oldest.arrival))
+    }
+
+    /// Since when it has been ready for an owner's answer, and has had none.
+    pub fn unanswered_since(&self) -> Option<Instant> {
+        let oldest = self.asked.front().filter(|_| self.takes_answers() && !self.is_held)?;
+        Some(oldest.arrival.since.max(self.answered))
     }
 
     /// The client has had a sign of life for requests that came then. That can give it more time, unless it may have given up.
@@ -209,18 +244,27 @@ impl Conversation {
         let is_attempt = || self.exchange.sent > 0 && matches!(self.asked[0].batch.kind, Kind::Blocking(_));
         match answer {
             Answer::Left => return Err(Ending::Orderly),
+            Answer::Lost => return Err(Ending::Broken),
+            Answer::Footing(footing) => self.note_footing(footing),
             Answer::Blocked(blocked) if is_attempt() => self.note_blocked(blocked),
+            Answer::Strained(strain) => self.note_strain(strain),
             Answer::Woken => self.wake(),
             Answer::Unstored(flushes) => self.exchange.scripts_fate = Fate::Unstored(flushes),
             Answer::Messages(messages) => self.note_messages(&messages),
             Answer::MessagesLost => self.note_gap(Duration::ZERO),
             Answer::Bookmark(bookmark) => self.note_bookmark(bookmark),
-            answer => return self.note_fate(answer),
+            Answer::Preview(preview) => self.keep_preview(preview),
+            Answer::Previewed(tag) => return self.note_fate(self.previewed(tag), false),
+            Answer::Refused { strain, requests } => {
+                return self.note_fate(Answer::Failed { error: strain.into(), requests }, true);
+            }
+            answer => return self.note_fate(answer, false),
         }
         Ok(())
     }
 
-    fn note_fate(&mut self, answer: Answer) -> Result<(), Ending> {
+    /// A failure `is_proved` if the docket shows that no lost owner has run its requests either.
+    fn note_fate(&mut self, answer: Answer, is_proved: bool) -> Result<(), Ending> {
         let oldest = self.asked.front().filter(|_| self.exchange.sent > 0).ok_or(Ending::Broken)?;
         let requests = match &answer {
             Answer::Replies(replies) => replies.len(),
@@ -239,13 +283,20 @@ impl Conversation {
             let commands = oldest.batch.commands_of(oldest.done..oldest.done + requests);
             self.scripts.note(commands, self.exchange.scripts_fate);
         }
+        self.has_had_setback |= matches!(
+            answer,
+            Answer::Failed {
+                error: Error::TryAgain(_) | Error::Fenced(_) | Error::Unknown(_) | Error::Refused(_),
+                ..
+            }
+        );
         let is_own = oldest.batch.kind.brings_subscriptions();
         let billed = if is_own { 0 } else { requests as u64 };
         if is_own && !self.has_gap() {
             self.hearing = Hearing::Whole;
         }
-        self.exchange.silent_since = None;
-        if answer.is_progress() && (requests > 0 || self.exchange.is_torn) {
+        (self.exchange.silent_since, self.answered) = (None, self.clock.now);
+        if answer.is_progress() && (requests > 0 && !self.is_limited() || self.exchange.is_torn) {
             self.renew(arrival);
         }
         match answer {
@@ -254,10 +305,17 @@ impl Conversation {
                 self.answer(requests, |it| it.outbox.push(replies, it.clock.now));
             }
             Answer::Encoded { ends, part, .. } => self.take_encoded(ends, requests, part),
-            Answer::Failed { error, .. } if self.outlasts(&error) => {}
+            Answer::Failed { error, .. } if (self.doubts == 0 || is_proved) && self.outlasts(&error) => {}
             Answer::Failed { error, .. } => {
                 self.bill.requests += billed;
-                (0..requests).for_each(|_| self.fail(|may_write| Reply::failure(&error, may_write)));
+                for _ in 0..requests {
+                    // The quota has judged a write that the docket had shown to be new.
+                    if self.doubts > 0 && !is_proved && error != Error::Quota {
+                        self.stand_in(&error);
+                    } else {
+                        self.fail(|may_write| Reply::failure(&error, may_write));
+                    }
+                }
             }
             _ => {}
         }
@@ -333,9 +391,13 @@ impl Conversation {
             self.forget_confirmation();
         }
         self.give_notice();
-        self.flight.active = self.clock.now;
+        (self.flight.active, self.doubts) = (self.clock.now, self.doubts.saturating_sub(requests));
         let oldest = &mut self.asked[0];
         oldest.done += requests;
+        // A blocking command's wait is its client's wish.
+        if matches!(oldest.batch.kind, Kind::Commands | Kind::Exec(_) | Kind::Receipt) {
+            self.outbox.seen.note_wait(requests, self.clock.now - oldest.began);
+        }
         let instead = match oldest.batch.kind {
             // The owner has found a watch missing, and so has run nothing.
             Kind::Exec(watches) if watches.count > 0 && watches != Watches::BROKEN => self
@@ -348,6 +410,7 @@ impl Conversation {
             Some(reply) => self.outbox.push_one(reply, self.clock.now),
             None => give(self),
         }
+        self.drop_spent_previews();
         if self.asked[0].done < self.asked[0].batch.requests() {
             return;
         }
@@ -383,10 +446,10 @@ impl Conversation {
     /// succeeds, and the next owner will find it missing.
     pub(super) fn stand_in(&mut self, error: &Error) {
         let is_in_doubt = self.doubts > 0;
-        self.doubts -= usize::from(is_in_doubt);
+        self.has_had_setback = true;
         self.outbox.first.may_have_effect |= is_in_doubt;
         if matches!(self.asked[0].batch.kind, Kind::Subscribe | Kind::Unsubscribe) {
-            self.note_gap(HOPELESS);
+            self.note_gap(if matches!(self.owner, Owner::Found) { Duration::ZERO } else { HOPELESS });
         }
         if matches!(self.asked[0].batch.kind, Kind::Watch(_)) {
             return self.answer(1, |it| it.outbox.push_one(Reply::OK, it.clock.now));
@@ -425,16 +488,16 @@ impl Conversation {
         self.exchange.unsent_bytes = self.asked.iter().map(Asked::commands_bytes).sum();
         self.interrupt_hearing(ending);
         if ending == Ending::Broken {
-            let writers = (1..).zip(self.asked.range(..sent).flat_map(Asked::writers));
-            self.doubts = writers.filter(|(_, may_write)| *may_write).last().map_or(0, |(count, _)| count);
+            self.doubt(sent);
             self.asked.range_mut(..sent).for_each(|asked| asked.is_billed = true);
         }
+        self.lose_footing();
     }
 
     /// Ends the conversation with its requests unanswered.
     pub(super) fn abandon(&mut self) {
         self.failed_writes += u64::from(self.awaits_write());
-        (self.asked, self.asked_bytes, self.exchange) = Default::default();
+        (self.asked, self.asked_bytes, self.exchange, self.doubts) = Default::default();
         self.end();
     }
 }

@@ -2,17 +2,20 @@
 
 use bytes::Bytes;
 use keelbox_enclave::Exhausted;
+use keelbox_machine::level::Level;
 
 use super::{
-    Conversation, MEAGRE_BYTES, Stage,
+    Conversation, Habitat, MEAGRE_BYTES, Stage,
+    backlog::refusal,
     flight::Arrival,
     library::{Habit, Habits},
+    scripts::Fate,
     suspended::is_handshake,
 };
 use crate::{
     batch::{Kind, Watches},
     commands::{
-        Command,
+        Command, clients,
         table::{self, Effect, Role, Spec},
     },
     parser::{Excess, Limits, ProtocolError, integer},
@@ -54,11 +57,14 @@ impl Conversation {
             }
             Taken::Refused(role, cause) => {
                 self.outbox.first.note_request(|| Habit::None);
+                // Without its words, it must be taken for a write.
+                self.failed_writes += u64::from(matches!(cause, Cause::Overloaded));
                 self.refuse(role, cause.reply(), arrival);
             }
             Taken::Garbage(error) => self.end_with_error(error),
         }
         self.requests += 1;
+        self.outbox.seen.requests += 1;
     }
 
     fn end_with_error(&mut self, error: impl std::fmt::Display) {
@@ -66,7 +72,14 @@ impl Conversation {
         self.end();
     }
 
-    fn take_words(&mut self, words: Vec<Bytes>, arrival: Arrival) {
+    fn take_words(&mut self, mut words: Vec<Bytes>, arrival: Arrival) {
+        if self.habitat == Habitat::Outpost {
+            // A web page, or a server that fetches URLs, can be made to send a body of commands to a port that needs no login.
+            if ["post", "host:"].iter().any(|word| table::is(&words[0], word)) {
+                return self.end_with_error("this is not an HTTP server");
+            }
+            self.waive_password(&mut words);
+        }
         let found =
             table::find(&words).and_then(|spec| self.profile.astray.check(self.check_subscriber(spec)?));
         self.outbox.first.note_request(|| self.habits.of_request(&words));
@@ -100,8 +113,28 @@ impl Conversation {
             _ if self.is_suspended() && is_handshake(spec) => self.answer_here(spec, &words, arrival),
             _ if self.is_suspended() => self.ask_if_resumed(Some((spec, words)), arrival),
             _ if self.tenant.is_none() => self.say(Reply::error("NOAUTH Authentication required.")),
+            // An owner of an earlier release would end the tunnel.
+            (Role::Keys, _)
+                if std::ptr::eq(spec, &clients::LIST)
+                    && let Some(Err(unmet)) = self.levels.as_ref().map(|it| it.require(Level::NINE)) =>
+            {
+                self.refuse(Role::Keys, Reply::error(format_args!("ERR {unmet}")), arrival)
+            }
             (Role::Keys, false) if (spec.may_block)(&words) => {
                 self.begin_wait(spec, words, arrival, follows_write)
+            }
+            // The refusal of what may be a flight's first request would have to be reworded.
+            (Role::Keys, is_queued)
+                if let Some(strain) = self.is_too_old(arrival)
+                    && !self.outbox.first.is_alone() =>
+            {
+                let command = [self.scripts.command(spec, words)];
+                self.failed_writes += u64::from(command[0].may_write());
+                match is_queued {
+                    true => self.scripts.note_doomed(&command),
+                    false => self.scripts.note(&command, Fate::Failed),
+                }
+                self.refuse(Role::Keys, Reply::Error(refusal(strain).into()), arrival);
             }
             (Role::Keys, is_queued) => {
                 let (count, command) = (words.len(), self.scripts.command(spec, words));
@@ -140,12 +173,15 @@ impl Conversation {
             }
             (Role::Watch, false) => self.watch(Command::Keys(spec, words), arrival),
             (Role::Unwatch, true) => self.queue(words.len(), Command::Answered(Reply::OK), arrival),
-            (Role::Subscription { .. }, false) => self.subscribe(spec, words, arrival),
+            (Role::Subscription { .. }, false) => {
+                self.owes_card = true;
+                self.subscribe(spec, words, arrival)
+            }
             (Role::About, _) if let Some(pong) = self.pong(&words) => self.say(pong),
             (Role::Receipt, false) => _ = self.ask(Kind::Receipt, Vec::new(), arrival),
             (Role::Volumes, false) => {
                 let level = integer(&words[1]).and_then(|it| it.try_into().ok()).unwrap_or(0);
-                match keelbox_volume::protocol::admit(keelbox_machine::level::Level(level)) {
+                match keelbox_volume::protocol::admit(Level(level)) {
                     Ok(()) => {
                         self.ask(Kind::Volumes, Vec::new(), arrival);
                         self.stage = Stage::Switching;
@@ -167,6 +203,7 @@ impl Conversation {
         let answer = self.profile.answer(spec.name, &words[1..], tenant, self.outbox.dialect, self.clock.now);
         let reply = answer.unwrap_or_else(|error| error);
         self.habits = Habits::of(&self.profile);
+        self.owes_card |= is_handshake(spec);
         if self.multi.is_open() {
             return self.queue(words.len(), Command::Answered(reply), arrival);
         }

@@ -9,6 +9,7 @@ use keelbox_enclave::PATIENCE;
 use tokio::time::Instant;
 
 use super::{
+    backlog::is_for_limit,
     library::{Habit, Habits, invites_resend},
     lull::Lull,
 };
@@ -166,6 +167,10 @@ impl FirstReply {
             _ if stands => self.habit.failure(error),
             // Whoever sends a pipeline judges each reply by itself.
             _ if !is_alone && !invites_resend(error) => error.into(),
+            // It is no sign of a fault, and the others' replies say what became of them.
+            _ if is_for_limit(error) && self.habit == Habit::None => {
+                error.replacen("TRYAGAIN", "ERR", 1).into()
+            }
             _ => {
                 let cause = error.trim_start_matches("TRYAGAIN ");
                 format!("UNKNOWN this request had no effect, but a write sent with it may have: {cause}")

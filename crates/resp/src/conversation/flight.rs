@@ -30,7 +30,7 @@ const STEP: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Arrival {
     /// When their client's time-out is taken to have begun.
-    since: Instant,
+    pub since: Instant,
     /// They came no sooner than this.
     pub earliest: Instant,
 }
@@ -47,6 +47,8 @@ pub struct Flight {
     pub arrival: Arrival,
     /// When the client last had reason to start its time-out afresh.
     renewed: Instant,
+    /// Its waits are taken to have begun so much earlier.
+    pub haste: Duration,
     /// For how long the flight's replies have kept coming, and until when.
     flowed: (Duration, Instant),
     /// A client that gave up now might send a write again.
@@ -70,6 +72,7 @@ impl Flight {
         Self {
             arrival: Arrival { since: now, earliest: began },
             renewed: began,
+            haste: Duration::ZERO,
             flowed: (Duration::ZERO, now),
             has_written: false,
             has_ever_written: false,
@@ -83,7 +86,7 @@ impl Flight {
 
     /// Since when the client has been waiting for requests that came then. It never goes back.
     pub fn since(&self, arrival: Arrival) -> Instant {
-        arrival.since.max(self.renewed)
+        arrival.since.max(self.renewed) - self.haste
     }
 
     pub fn renew(&mut self, now: Instant) {

@@ -39,6 +39,8 @@ pub struct Habits {
     /// It may do that over TLS too. From Python 3.11, asyncio takes a whole pipeline off its hands at once there. So that leaves
     /// the releases that have a default time-out and still run on 3.10.
     pub times_its_sending_over_tls: bool,
+    /// It sends nothing more on a connection until it has had every reply.
+    pub awaits_each_flight: bool,
     /// It sends a pipeline again if the first reply is `TRYAGAIN`.
     pub resends_after_tryagain: bool,
     /// After a close, it never sends again a request that has had its reply.
@@ -57,7 +59,7 @@ pub struct Habits {
 /// By the start of a library's name, and its least major and minor version. The first row that fits holds.
 #[rustfmt::skip]
 const LIBRARIES: [(&str, [i64; 2], Habits); 7] = [
-    ("go-redis", [0, 0], Habits { time_out: TimeOut::WholeFlight, resends_after_tryagain: true, ..Habits::NONE }),
+    ("go-redis", [0, 0], Habits { time_out: TimeOut::WholeFlight, resends_after_tryagain: true, awaits_each_flight: true, ..Habits::NONE }),
     ("ioredis", [0, 0], Habits { keeps_its_replies: true, resumes: true, heeds_notices: true, ..Habits::PATIENT }),
     ("node-redis", [5, 0], Habits { keeps_its_replies: true, needs_last_word: true, ..Habits::PATIENT }),
     ("node-redis", [0, 0], Habits { keeps_its_replies: true, ..Habits::PATIENT }),
@@ -71,6 +73,7 @@ impl Habits {
         time_out: TimeOut::Unknown,
         times_its_sending: false,
         times_its_sending_over_tls: false,
+        awaits_each_flight: false,
         resends_after_tryagain: false,
         keeps_its_replies: false,
         resumes: false,
@@ -79,7 +82,8 @@ impl Habits {
         may_count: false,
     };
     const PATIENT: Self = Self { time_out: TimeOut::EachReply, ..Self::NONE };
-    const REDIS_PY: Self = Self { may_count: true, times_its_sending: true, ..Self::PATIENT };
+    const REDIS_PY: Self =
+        Self { may_count: true, times_its_sending: true, awaits_each_flight: true, ..Self::PATIENT };
 
     pub fn of(profile: &Profile) -> Self {
         let [name, version] = profile.library.each_ref().map(|text| text.as_deref().unwrap_or_default());

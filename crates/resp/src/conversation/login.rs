@@ -92,6 +92,28 @@ impl Login {
 }
 
 impl Conversation {
+    /// For a port that needs no login. One that names no tenant becomes this tenant's, with the secret that is in use.
+    pub(super) fn waive_password(&self, words: &mut Vec<Bytes>) {
+        let user = match &words[..] {
+            [auth, _] if is(auth, "auth") => {
+                words.insert(1, Bytes::new());
+                Some(1)
+            }
+            [command, ..] if Login::is_one(command) => {
+                let is_own = |name: &Bytes| self.tenants_name().is_some_and(|own| own.as_str() == name);
+                let names_none = |three: &[Bytes]| {
+                    is(&three[0], "auth")
+                        && (three[1] == "default" || three[2].is_empty() && is_own(&three[1]))
+                };
+                words.windows(3).position(names_none).map(|auth| auth + 1)
+            }
+            _ => None,
+        };
+        if let (Some(user), Some((name, secret))) = (user, &self.tenant) {
+            (words[user], words[user + 1]) = (name.to_string().into(), secret.clone());
+        }
+    }
+
     pub(super) fn begin_login(&mut self, words: &[Bytes], arrival: Arrival) {
         let is_unknown = self.tenant.is_none() && !self.is_suspended();
         match Login::parse(words) {
@@ -168,7 +190,7 @@ impl Conversation {
         self.profile.name = login.client_name.unwrap_or(self.profile.name.take());
         self.profile.logs_in_like_go_redis |= login.is_like_go_redis;
         self.profile.astray.note_success(&login.words);
-        self.habits = Habits::of(&self.profile);
+        (self.habits, self.owes_card) = (Habits::of(&self.profile), true);
         let reply =
             if is(&login.words[0], "hello") { self.profile.greeting(self.outbox.dialect) } else { Reply::OK };
         let Some((name, secret)) = change else { return self.say(reply) };

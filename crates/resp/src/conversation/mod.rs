@@ -4,7 +4,8 @@
 //!
 //! - Every request that has been read gets one true reply, in order.
 //! - A request is kept until it has its reply. It goes to a second owner only if neither it nor any after it can have
-//!   changed anything. Any other write is `UNKNOWN`, but only once the old owner can no longer run it.
+//!   changed anything, or if that owner [can tell](doubt) whether they have.
+//!   Any other write is `UNKNOWN`, but only once the old owner can no longer run it.
 //! - No reply and no silence leads a stock client to [send a write again](flight) that has taken effect.
 //!
 //! A client sends its pipeline again after a close, so a conversation ends only:
@@ -21,7 +22,9 @@
 
 mod asking;
 pub mod astray;
+mod backlog;
 mod dispatch;
+mod doubt;
 mod first;
 mod flight;
 mod inbox;
@@ -43,12 +46,14 @@ mod waiting;
 use std::collections::VecDeque;
 
 use keelbox_chain::TenantName;
-use keelbox_enclave::{Error, Traffic};
+use keelbox_enclave::{Error, Front, Fronts, Strain, Traffic};
+use keelbox_machine::level::Levels;
 use tokio::time::Instant;
 
 pub use self::{asking::Ending, inbox::CHUNK_BYTES, multi::discarded, outage::Credentials};
 use self::{
-    asking::{Asked, Exchange},
+    asking::{Asked, Exchange, HASTE},
+    doubt::Numbering,
     flight::{Arrival, Flight},
     inbox::Inbox,
     library::{Habits, TimeOut},
@@ -68,6 +73,7 @@ use crate::{
     parser::Parser,
     reply::{Dialect, Reply},
     stall::Stall,
+    stay::roll::Card,
 };
 
 /// What is handed to TLS at once, which is all that it takes.
@@ -98,6 +104,15 @@ enum Stage {
     Over,
 }
 
+/// Where a conversation lives. Only a host's clients log in, or use TLS.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Habitat {
+    Host,
+    Run,
+    /// In `keelbox connect`, which answers every request within [`PATIENCE`](keelbox_enclave::PATIENCE).
+    Outpost,
+}
+
 /// What becomes of the connection.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -116,13 +131,20 @@ pub struct Conversation {
     suspended: Option<(TenantName, Result<bytes::Bytes, Box<Error>>)>,
     profile: Profile,
     habits: Habits,
+    /// The owner has yet to be told of the profile as it is.
+    owes_card: bool,
+    /// The fleet's, unless it is known to allow every command.
+    levels: Option<Levels>,
 
     inbox: Inbox,
-    /// Its client is the program of a run, and uses no TLS.
-    is_in_run: bool,
+    habitat: Habitat,
     parser: Parser,
     /// Since when the request that is arriving has had no room.
     starved: Option<Instant>,
+    /// With when it is taken to be over.
+    strain: Option<(Strain, Instant)>,
+    /// The count that shows an eager client, which then stays one.
+    eager_writes: u8,
     /// How many have been taken.
     requests: u64,
     multi: Multi,
@@ -138,13 +160,19 @@ pub struct Conversation {
     failed_watch: Option<(u64, Box<str>)>,
     owner: Owner,
     exchange: Exchange,
+    is_held: bool,
+    /// When an owner last answered a request.
+    answered: Instant,
     /// What the driver is looking for an owner for.
     search: Option<Purpose>,
     /// So many of the oldest requests are, or come before, writes that a lost owner may have run or may yet run.
     doubts: usize,
+    numbering: Numbering,
     hearing: Hearing,
-    /// The requests that may write, and have failed or gone unanswered.
+    /// The requests that may write, and have failed, been turned away or gone unanswered.
     pub failed_writes: u64,
+    /// A request has failed that another owner might have served. The driver may reset it.
+    pub has_had_setback: bool,
 
     outbox: Outbox,
     /// Replies are taken from the owner until this much is unread.
@@ -167,10 +195,14 @@ impl Conversation {
             suspended: None,
             profile: Profile::new(number as i64, now),
             habits: Habits::NONE,
+            owes_card: false,
+            levels: None,
             inbox: Inbox::default(),
-            is_in_run: false,
+            habitat: Habitat::Host,
             parser: Parser::default(),
             starved: None,
+            strain: None,
+            eager_writes: 0,
             requests: 0,
             multi: Multi::default(),
             scripts: Scripts::default(),
@@ -181,10 +213,14 @@ impl Conversation {
             failed_watch: None,
             owner: Owner::None,
             exchange: Exchange::default(),
+            is_held: false,
+            answered: now,
             search: None,
             doubts: 0,
+            numbering: Numbering::default(),
             hearing: Hearing::Whole,
             failed_writes: 0,
+            has_had_setback: false,
             outbox: Outbox::new(now),
             unread_limit: 0,
             stall: Stall::default(),
@@ -198,11 +234,32 @@ impl Conversation {
     pub fn bound_to(tenant: TenantName, number: u64, now: Instant) -> Self {
         Self {
             tenant: Some((tenant, bytes::Bytes::new())),
-            is_in_run: true,
+            habitat: Habitat::Run,
             parser: Parser::logged_in(),
             owner: Owner::Lost { since: now, searched: None },
             ..Self::new(number, now, now)
         }
+    }
+
+    /// The same, for a client of `keelbox connect`.
+    pub fn beside(tenant: TenantName, number: u64, now: Instant) -> Self {
+        let mut conversation = Self { habitat: Habitat::Outpost, ..Self::bound_to(tenant, number, now) };
+        conversation.flight.haste = HASTE;
+        conversation
+    }
+
+    /// While it `is_held`, it reads no requests and gives an owner none. Says whether that has just ended.
+    pub fn hold(&mut self, is_held: bool) -> bool {
+        std::mem::replace(&mut self.is_held, is_held) && !is_held
+    }
+
+    /// Whether it has a write that has had no answer, or may come to have one.
+    pub fn may_yet_write(&self) -> bool {
+        !self.is_over() || self.awaits_write()
+    }
+
+    pub fn within(self, levels: &Levels) -> Self {
+        Self { levels: Some(levels.clone()), ..self }
     }
 
     /// Takes the requests that had to wait. Says whether anything has happened.
@@ -213,6 +270,7 @@ impl Conversation {
             self.flight.renew(around.now);
         }
         self.set_unread_limit();
+        self.review_strain();
         self.take_waiting()
     }
 
@@ -297,6 +355,7 @@ impl Conversation {
         let requests = self.inbox.held_bytes() + self.parser.held_bytes() + self.multi.held_bytes();
         let standing = self.profile.subscriptions.bytes
             + self.scripts.bytes
+            + self.numbering.previews_bytes
             + if let Stage::Blocking(wait) = &self.stage { wait.bytes } else { 0 };
         requests + standing + self.asked_bytes + self.exchange.partial_bytes + self.unread_bytes()
     }
@@ -307,6 +366,21 @@ impl Conversation {
 
     pub fn bill(&mut self) -> &mut Traffic {
         &mut self.bill
+    }
+
+    /// Tells the host's metrics what the client has seen since the last call.
+    pub fn report(&mut self, fronts: &Fronts) {
+        fronts.note(Front::Records, self.tenant.as_ref().map(|(name, _)| name), &mut self.outbox.seen);
+    }
+
+    /// What the owner is to know of this connection, if that is news and it `has_room`.
+    pub fn next_card(&mut self, has_room: impl FnOnce() -> bool) -> Option<Card> {
+        let is_due = self.owes_card && has_room();
+        self.owes_card &= !is_due;
+        is_due.then(|| Card {
+            is_eager: self.is_eager(),
+            ..self.profile.card(self.outbox.dialect, self.clock.now)
+        })
     }
 
     /// `None` until all the output has been written, and there will be no more.

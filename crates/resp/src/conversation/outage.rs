@@ -70,9 +70,14 @@ impl Conversation {
         self.search == Some(Purpose::Outage) && self.doubts == 0
     }
 
+    /// Otherwise the search that is under way only checks a secret.
+    pub fn is_search_for_owner(&self) -> bool {
+        self.search != Some(Purpose::Login(false))
+    }
+
     /// Takes the end of the last search. Says whether the driver is to use the owner that it has found.
     pub fn note_search(&mut self, outcome: Result<(), Error>) -> bool {
-        let is_wanted = outcome.is_ok() && self.search != Some(Purpose::Login(false));
+        let is_wanted = outcome.is_ok() && self.is_search_for_owner();
         match (self.search.take(), outcome) {
             (None, _) => return false,
             (Some(Purpose::Login(_)), outcome) => self.end_login(outcome),
@@ -82,16 +87,18 @@ impl Conversation {
         let is_wanted = is_wanted && !self.is_suspended();
         if is_wanted {
             // The old owner has been replaced, or has ended the old tunnel.
-            self.settle_doubts();
+            if self.doubted_history().is_none() {
+                self.settle_doubts();
+            }
             self.parting.take_if(|parting| !parting.is_final);
-            self.owner = Owner::Found;
+            (self.owner, self.owes_card) = (Owner::Found, true);
             self.resubscribe();
             self.wake();
         }
         is_wanted
     }
 
-    fn settle_doubts(&mut self) {
+    pub(super) fn settle_doubts(&mut self) {
         while self.doubts > 0 {
             self.stand_in(&no_owner());
         }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes, BytesMut};
+use keelbox_enclave::Seen;
 use tokio::time::Instant;
 
 use super::{MEAGRE_BYTES, WRITE_BYTES, first::FirstReply};
@@ -18,6 +19,10 @@ pub struct Outbox {
     pub first: FirstReply,
     /// So much of what is still to be sent has been billed by the owner.
     pub billed_bytes: usize,
+    /// What the host's metrics have yet to be told.
+    pub seen: Seen,
+    /// The owner has counted the next error.
+    is_error_counted: bool,
     /// Each with its memory.
     queue: VecDeque<(Vec<Reply>, usize)>,
     encoder: Encoder,
@@ -33,6 +38,8 @@ impl Outbox {
             dialect: Dialect::Resp2,
             first: FirstReply::given(now),
             billed_bytes: 0,
+            seen: Seen::default(),
+            is_error_counted: false,
             queue: VecDeque::new(),
             encoder: Encoder::default(),
             encoding_bytes: 0,
@@ -79,7 +86,7 @@ impl Outbox {
             && let Some(len) = rest.windows(2).position(|end| end == b"\r\n")
         {
             self.push(vec![Reply::Error(String::from_utf8_lossy(&rest[..len]).into())], now);
-            bytes = &rest[len + 2..];
+            (bytes, self.is_error_counted) = (&rest[len + 2..], true);
         }
         self.first.note_success();
         if self.is_encoded() && self.output.len() < WRITE_BYTES {
@@ -102,6 +109,9 @@ impl Outbox {
         while self.unencoded_bytes > 0 && self.encoder.write(&mut output, limit) {
             self.unencoded_bytes -= std::mem::take(&mut self.encoding_bytes);
             let Some((replies, bytes)) = self.queue.pop_front_if(|_| !self.first.is_held()) else { break };
+            for text in replies.iter().filter_map(Reply::as_error) {
+                self.seen.note_error(text, usize::from(!std::mem::take(&mut self.is_error_counted)));
+            }
             self.encoder.begin(replies);
             self.encoding_bytes = bytes;
         }

@@ -7,7 +7,7 @@ use keelbox_enclave::{FREE_BYTES, PATIENCE};
 use tokio::time::Instant;
 
 use super::{
-    Conversation, MEAGRE_BYTES, Stage,
+    Conversation, Habitat, MEAGRE_BYTES, Stage,
     dispatch::{Cause, Taken},
     flight::Arrival,
     inbox::{CHUNK_BYTES, Inbox},
@@ -42,7 +42,7 @@ impl Conversation {
     pub fn readable_bytes(&mut self, is_backed_up: bool) -> usize {
         let may_read = match self.stage {
             Stage::Switched | Stage::Over => false,
-            _ if self.inbox.last_words.is_some() => false,
+            _ if self.inbox.last_words.is_some() || self.is_held => false,
             _ if self.inbox.is_counting => !self.inbox.has_unparsed(),
             // Only by reading on does it learn that the client has gone.
             Stage::Blocking(_) if self.may_read_ahead() || self.inbox.held_bytes() < MEAGRE_BYTES => true,
@@ -61,7 +61,7 @@ impl Conversation {
     }
 
     fn may_read_ahead(&self) -> bool {
-        let limit_bytes = match (self.inbox.is_hurried, self.is_in_run) {
+        let limit_bytes = match (self.inbox.is_hurried, self.habitat != Habitat::Host) {
             (false, _) => MAX_READ_AHEAD_BYTES,
             (true, false) => MAX_HURRIED_BYTES.0,
             (true, true) => MAX_HURRIED_BYTES.1,
@@ -72,7 +72,8 @@ impl Conversation {
     /// Whether a client that times its sending has been at a pipeline for this long, and would repeat a write if it gave up.
     fn has_sent_for(&mut self, time: Duration) -> bool {
         let Some(since) = self.outbox.first.long_since() else { return false };
-        (self.habits.times_its_sending_over_tls || self.habits.times_its_sending && self.is_in_run)
+        (self.habits.times_its_sending_over_tls
+            || self.habits.times_its_sending && self.habitat != Habitat::Host)
             && self.flight.has_written
             && (self.is_owed() || !self.is_between_requests())
             && self.clock.is_past(since + time)
@@ -89,6 +90,7 @@ impl Conversation {
         if !is_owed && !self.flight.is_listening {
             self.renew(self.flight.arrival);
         }
+        self.note_eagerness();
         self.flight.note_input(bytes.len(), is_owed, now, earliest, woke);
         let arrival = self.flight.arrival;
         self.inbox.is_counting |= self.inbox.is_overflowing;
@@ -157,7 +159,7 @@ impl Conversation {
         };
         has_room
             && matches!(self.stage, Stage::Open)
-            && self.exchange.unsent_bytes < FULL_BYTES
+            && (self.exchange.unsent_bytes < FULL_BYTES || self.is_too_old(self.flight.arrival).is_some())
             && self.owed_bytes() < owed_bytes + 2 * FULL_BYTES
     }
 
@@ -165,6 +167,9 @@ impl Conversation {
     fn take_from(&mut self, input: &mut &[u8], arrival: Arrival) -> bool {
         let owed_bytes = self.owed_bytes();
         while self.may_take(owed_bytes) {
+            if self.refuse_unread(input, arrival) {
+                continue;
+            }
             let Some(request) = self.parse(input) else { return true };
             self.take(request, arrival);
         }

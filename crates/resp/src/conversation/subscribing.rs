@@ -182,6 +182,7 @@ impl Conversation {
         let arrival = self.asked.front().map_or(Arrival::at(self.clock.now), |oldest| oldest.arrival);
         self.ask(kind, commands.collect(), arrival).instead = Some(NOTHING);
         self.asked.rotate_right(1);
+        self.doubts += usize::from(self.doubts > 0);
     }
 
     pub(super) fn note_messages(&mut self, messages: &[Arc<Message>]) {

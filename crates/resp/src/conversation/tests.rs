@@ -1,3 +1,5 @@
+mod backlog;
+mod doubt;
 mod listening;
 
 use std::time::Duration;
@@ -517,4 +519,19 @@ fn a_last_request_is_answered_after_the_others() {
     driver.succeed();
     assert_eq!(driver.conversation.outcome(), Some(Outcome::Volumes));
     assert_eq!(driver.conversation.into_unparsed(), b"more");
+}
+
+/// B2480. Each of these may be another caller's, who would send again if it had its reply.
+#[test]
+fn a_host_that_stops_gathers_callers_who_share_a_connection_and_pause_between_calls() {
+    let mut driver = Driver::logged_in();
+    driver.conversation.see_off();
+    driver.wait(MOMENT);
+    for _ in 0..15 {
+        driver.send(b"PING\n");
+        driver.wait(40 * MOMENT);
+        assert_eq!(driver.told(), "");
+    }
+    driver.wait(200 * MOMENT);
+    assert_eq!((driver.told().split(' ').count(), driver.conversation.outcome()), (15, Some(Outcome::Close)));
 }

@@ -89,6 +89,7 @@ impl Conversation {
 
     fn pause_wait(&mut self, next: Option<Instant>) -> &mut Wait {
         let bytes = self.forget_oldest().bytes;
+        self.doubts = 0;
         let Stage::Blocking(wait) = &mut self.stage else { unreachable!("it lasts until the reply") };
         (wait.pause, wait.bytes) = (Some(next), bytes);
         wait
@@ -115,10 +116,9 @@ impl Conversation {
         let (now, has_gone) = (self.clock.now, self.inbox.last_words.is_some());
         let Some(next) = wait.pause else {
             // An attempt that is waiting for an owner would take something later.
-            let is_void = has_gone
-                && matches!(self.owner, Owner::Lost { .. })
-                && self.doubts == 0
-                && self.asked.len() == 1;
+            let is_unwanted = has_gone && matches!(self.owner, Owner::Lost { .. });
+            self.asked.back_mut().into_iter().for_each(|it| _ = it.postmark.take_if(|_| is_unwanted));
+            let is_void = is_unwanted && self.doubts == 0 && self.asked.len() == 1;
             if is_void {
                 self.abandon();
             }

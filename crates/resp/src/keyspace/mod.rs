@@ -358,11 +358,18 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         if !self.has_meta()? {
             return Ok(self.txn.get(Records, key)?);
         }
+        Ok(self.string_blob(key)?.map(|value| self.txn.read(&value)).transpose()?)
+    }
+
+    /// A string's value, which is not read.
+    pub fn string_blob(&mut self, key: &[u8]) -> Result<Option<Blob>> {
+        // First, since blind writes before it may have to start over.
+        self.has_meta()?;
         // A key that is missing, as many of a cache's are, has no meta to look for.
         let Some(value) = self.txn.blob(Records, key)? else { return Ok(None) };
         match self.live_meta(key)? {
             Some(meta) if meta.is_collection() => Err(wrong_type().into()),
-            Some(_) => Ok(Some(self.txn.read(&value)?)),
+            Some(_) => Ok(Some(value)),
             None => Ok(None),
         }
     }

@@ -1,7 +1,7 @@
 //! A runner's answers, in order, from when their requests have run until they are taken.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     future::poll_fn,
     sync::Arc,
     task::{Context, Poll},
@@ -10,9 +10,12 @@ use std::{
 use keelbox_enclave::{Error, PATIENCE, Pending};
 use tokio::time::{Instant, timeout_at};
 
-use super::job::{Job, Ran};
+use super::{
+    cold::Unread,
+    job::{Job, Ran},
+};
 use crate::{
-    batch::{Answer, Blocked, Order},
+    batch::{Answer, Blocked, Order, Tag},
     clock::Clock,
     message::Message,
     reply::Reply,
@@ -57,10 +60,14 @@ pub struct Gated {
     /// The gate's, when they ran.
     thaw: Option<Instant>,
     pub may_run_again: bool,
+    /// Its conversation can ask the next generation what became of it.
+    pub may_ask_again: bool,
     pub has_published: bool,
     pub stake: Option<Stake>,
+    pub unread: Unread,
     /// What is said in place of its reply.
     pub blocked: Option<Box<Blocked>>,
+    pub previewed: Option<Tag>,
 }
 
 /// The cause of a wait that [`PATIENCE`] has ended.
@@ -109,9 +116,12 @@ impl Gate {
             is_renewable,
             thaw: self.thaw,
             may_run_again: false,
+            may_ask_again: false,
             has_published: false,
             stake: None,
+            unread: Unread::default(),
             blocked: None,
+            previewed: None,
         };
         self.add(Err(gated), may_write, bytes);
         self.entries.back_mut().and_then(|entry| entry.answer.as_mut().err()).expect("it has just been added")
@@ -147,12 +157,22 @@ impl Gate {
             let (may_write, mut ahead) = (*may_write, Vec::new());
             if let Err(gated) = answer {
                 let due = due(gated.deadline, gated.is_renewable, self.renewed);
+                if gated.unread.poll(context).is_pending() {
+                    if !(self.is_urgent && clock.is_past(due)) {
+                        break;
+                    }
+                    self.gave_up = Some(clock.now);
+                }
+                let mut is_lost = false;
                 let outcome = match gated.pending.poll_timed(context) {
                     // An older write of the same client's may have run after it, from a connection that was given up.
                     Poll::Ready(Ok(_)) if may_write && gated.thaw != job.last_thaw() => {
                         Err(Error::Unknown("the write ran just as this host woke from a pause".into()))
                     }
                     Poll::Ready(outcome) => {
+                        is_lost = matches!(outcome, Err(Error::Unknown(_)))
+                            && gated.may_ask_again
+                            && clock.now < due;
                         *is_undone = outcome.is_err()
                             && gated.may_run_again
                             && gated.pending.poll_undone(context, false) == Poll::Ready(true);
@@ -166,6 +186,7 @@ impl Gate {
                 };
                 let known = match settle(gated.stake.take(), outcome) {
                     Ok((ran, now)) => gated.replies(ran, now.as_millis(), &job.shared, &mut ahead),
+                    Err(_) if is_lost => Answer::Lost,
                     Err(error) => Answer::Failed { error, requests: gated.requests },
                 };
                 let was_held = self.gave_up.is_some_and(|at| gated.deadline < at + PATIENCE);
@@ -257,8 +278,8 @@ impl Gated {
         self.ticket.into_iter().for_each(|ticket| shared.timeline.note(ticket, now));
     }
 
-    /// The last of its answers. Any others go in `ahead`: a reply that the ledger's time has made void is a failure, and no
-    /// conversation may take that for a script's own words.
+    /// The last of its answers. Any others go in `ahead`: a reply that the ledger's time has made void, or whose value
+    /// could not be read, is a failure, and no conversation may take that for a script's own words.
     fn replies(
         &mut self,
         Ran { mut replies, presumed, post }: Ran,
@@ -268,17 +289,21 @@ impl Gated {
     ) -> Answer<'static> {
         self.pass(post, now, shared);
         replies.iter_mut().for_each(|reply| reply.name_cursors(&shared.cursors));
+        let late =
+            || Error::Unknown("the ledger answered so late that the key may have expired first".into());
+        let mut failures = BTreeMap::from_iter(std::mem::take(&mut self.unread).fill(&mut replies));
+        failures
+            .extend(presumed.into_iter().filter(|(until, _)| *until < now).map(|(_, index)| (index, late())));
         let mut answered = 0;
-        for (_, index) in presumed.into_iter().filter(|(until, _)| *until < now) {
+        for (index, error) in failures {
             let sound = Vec::from_iter(replies.drain(..=index - answered).take(index - answered));
             ahead.extend((!sound.is_empty()).then_some(Answer::Replies(sound)));
-            let error =
-                Error::Unknown("the ledger answered so late that the key may have expired first".into());
             ahead.push(Answer::Failed { error, requests: 1 });
             answered = index + 1;
         }
         match (self.blocked.take(), &replies[..]) {
             (Some(blocked), [Reply::Aborted]) => Answer::Blocked(*blocked),
+            (_, [_]) if let Some(tag) = self.previewed => Answer::Previewed(tag),
             (_, []) if let Some(last) = ahead.pop() => last,
             _ => Answer::Replies(replies),
         }

@@ -1,15 +1,27 @@
 //! The body of a batch's transaction, which may run several times, and on another thread.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
-use keelbox_enclave::{Charge, KEY_WORK, LedgerTime, SLICE_WORK, Session, Space, Txn, TxnError};
+use keelbox_enclave::{
+    Blob, Charge, KEY_WORK, LedgerTime, SLICE_WORK, Session, Space, Strain, Txn, TxnError,
+};
 use keelbox_volume::Guard;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::{
+    cold::Errands,
+    once::{Entered, Once, Recalled},
+};
 use crate::{
     Server,
-    batch::{Batch, Blocked, Kind},
+    batch::{Batch, Blocked, Kind, Tag},
     commands::{self, Call, Command, blocking::Waiting},
     keyspace::{Agenda, Keyspace, Moment, READ_MARGIN_MILLIS, Result, Stop, Wait, Watched},
     reply::Reply,
@@ -36,6 +48,9 @@ pub struct Job {
     pub stay: Arc<Stay>,
     /// That of a run, which gets early answers.
     pub guard: Option<Guard>,
+    pub errands: Errands,
+    /// The step under way has gone to the disk.
+    pub is_cold: AtomicBool,
     /// The ticket of the step under way, and how far its body's last run got. That says nothing of what it found.
     progress: Mutex<Option<(u64, Option<Progress>)>>,
 }
@@ -52,7 +67,20 @@ pub enum Progress {
         stake: Option<Stake>,
         /// What [`Answer::Unstored`](crate::batch::Answer::Unstored) is to say, if anything.
         unstored: Option<Option<u64>>,
+        entered: Option<Entered>,
+        /// The values of the replies that are [unread](Reply::Unread), by index, and the generation that has found them.
+        unread: (u64, Vec<(usize, Blob)>),
     },
+    /// The docket has the replies to so many requests.
+    Recalled {
+        requests: usize,
+        reply_bytes: usize,
+        previewed: Option<Tag>,
+    },
+    /// So many requests in doubt have not run, and will not.
+    Refused(Strain, usize),
+    /// So many requests in doubt must not run.
+    Unproven(usize),
     Watched(Vec<Watched>),
     /// A blocking command has found nothing, in this generation.
     Lacks {
@@ -61,7 +89,7 @@ pub enum Progress {
         generation: u64,
         agenda: Agenda,
     },
-    /// The guard has admitted nothing.
+    /// The guard has admitted nothing, or the client must log in again before it writes.
     Barred,
     /// The requests before this one would have run.
     Waits {
@@ -83,6 +111,8 @@ pub struct Step {
     pub ticket: Option<Ticket>,
     /// See [`Waiting::passes_others`].
     pub passes_others: bool,
+    pub once: Option<Box<Once>>,
+    pub may_leave_unread: bool,
 }
 
 /// What a transaction gives back.
@@ -105,6 +135,8 @@ impl Job {
             shared,
             stay,
             guard,
+            errands: Errands::default(),
+            is_cold: false.into(),
             progress: Mutex::default(),
         })
     }
@@ -118,6 +150,7 @@ impl Job {
 
     /// A body that has not got to its end by now undoes itself.
     pub fn end_step(&self) -> Option<Progress> {
+        self.is_cold.store(false, Relaxed);
         self.progress.lock().take()?.1
     }
 
@@ -141,6 +174,27 @@ impl Job {
             self.report(step, Some(Progress::Barred));
             return Ok(Ran::default());
         }
+        let tenure = self.session.tenure();
+        match step
+            .once
+            .as_ref()
+            .map_or(Ok(Recalled::Nothing), |once| once.recall(txn, tenure, step.range.len()))?
+        {
+            Recalled::Nothing => {}
+            Recalled::Replies(ran, previewed) => {
+                let (requests, reply_bytes) = (ran.replies.len(), ran.replies.iter().map(Reply::bytes).sum());
+                self.report(step, Some(Progress::Recalled { requests, reply_bytes, previewed }));
+                return Ok(ran);
+            }
+            Recalled::Refused(strain, requests) => {
+                self.report(step, Some(Progress::Refused(strain, requests)));
+                return Ok(Ran::default());
+            }
+            Recalled::Unproven(requests) => {
+                self.report(step, Some(Progress::Unproven(requests)));
+                return Ok(Ran::default());
+            }
+        }
         let early = self.guard.as_ref().map(|guard| &guard.early);
         loop {
             txn.select(step.batch.database);
@@ -158,12 +212,13 @@ impl Job {
                 has_run_script: false,
                 has_unstored_script: false,
                 is_read_only: self.is_read_only,
+                may_leave_unread: step.may_leave_unread,
             };
             call.keys.least_margin_millis =
                 early.map_or(0, |it| it.margin().as_millis().try_into().unwrap_or(u64::MAX));
             let mut ran =
                 Ran { replies: Vec::with_capacity(step.range.len()), presumed: Vec::new(), post: None };
-            let progress = match step.run(call, &mut ran) {
+            let mut progress = match step.run(call, &mut ran) {
                 Ok(progress) => progress,
                 Err(Stop::Region(error)) => return Err(error),
                 Err(Stop::Reply(_)) => unreachable!("a command's own error is its reply"),
@@ -175,6 +230,21 @@ impl Job {
                     Progress::Waits { at: ran.replies.len(), wait }
                 }
             };
+            if let (Some(once), Progress::Ran { entered, unstored, stake, .. }) = (&step.once, &mut progress)
+            {
+                *entered = once.enter(txn, tenure, step, &ran, unstored.is_none())?;
+                match entered {
+                    // The next owner may acknowledge its messages, though this one has delivered none.
+                    Some(Entered { next: Some(_), .. }) => {
+                        *stake = ran.post.as_ref().map(|post| post.stake())
+                    }
+                    Some(_) => {}
+                    None => {
+                        txn.rollback();
+                        (progress, ran) = (Progress::Barred, Ran::default());
+                    }
+                }
+            }
             if let Some((early, until)) = early.zip(ran.presumed.iter().map(|(until, ..)| *until).min()) {
                 early.presume(LedgerTime::from_millis(until));
             }
@@ -247,6 +317,8 @@ impl Step {
             ticket: self.moment.ticket,
             charge: call.room.charge,
             has_published: ran.post.is_some(),
+            entered: None,
+            unread: (call.keys.txn.generation(), ran.unread()),
             unstored: call.has_unstored_script.then(|| call.keys.earlier_script_flushes()).transpose()?,
             stake: ran.post.as_ref().filter(|_| call.keys.txn.has_effect()).map(|post| post.stake()),
         })
@@ -275,6 +347,14 @@ impl Step {
 }
 
 impl Ran {
+    fn unread(&self) -> Vec<(usize, Blob)> {
+        let unread = self.replies.iter().enumerate().filter_map(|(index, reply)| match reply {
+            Reply::Unread(value) => Some((index, (**value).clone())),
+            _ => None,
+        });
+        unread.collect()
+    }
+
     fn add(&mut self, reply: Reply, call: &mut Call) {
         self.presumed.extend(call.keys.presumed_until.take().map(|until| (until, self.replies.len())));
         self.replies.push(reply);

@@ -228,6 +228,7 @@ impl Runner {
         if !messages.is_empty() {
             let sent_bytes = messages.iter().map(|message| message.sent_bytes() as u64).sum();
             self.job.session.count(Traffic { sent_bytes, ..Traffic::default() });
+            self.job.session.pace().settle(0, sent_bytes, now);
             self.gate.push_messages(messages);
         }
         true

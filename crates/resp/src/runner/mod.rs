@@ -3,10 +3,14 @@
 //! A batch's commands go many to a transaction. The next one runs without waiting for the last one's anchor, for as long
 //! as the answers that have not been taken have room. It knows nothing of RESP's requests, of `MULTI` or of the client.
 
+mod cold;
 mod early;
 mod gate;
 mod job;
 mod mail;
+mod once;
+pub mod pacing;
+mod previews;
 mod task;
 mod turn;
 
@@ -17,29 +21,36 @@ use std::{
 };
 
 use keelbox_enclave::{
-    Arrived, Charge, Error, Exhausted, FREE_BYTES, LedgerTime, PATIENCE, Pending, Session, Shed,
+    Arrived, Charge, Error, Exhausted, FREE_BYTES, LedgerTime, PATIENCE, Pending, Session, Shed, Strain,
+    docket::History,
 };
-use keelbox_machine::Rare;
+use keelbox_machine::{Rare, level::Level};
 use keelbox_volume::{Guard, protocol::READ_ONLY};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 
+pub use self::once::SHORT_READ_BYTES;
 use self::{
+    cold::Unread,
     gate::{Gate, lateness, settle},
     job::{Job, Progress, Ran, Step},
     mail::{Mail, Withdrawal},
+    once::{Entered, Once, Reads, Sitting},
+    pacing::{Pacing, Verdict},
+    previews::Previews,
     task::{Outcome, Task},
     turn::{TURN, Waiter},
 };
 use crate::{
     Server,
-    batch::{Answer, Kind, Order, Watches},
+    batch::{Answer, Footing, Kind, Order, Watches},
     clock::Clock,
     commands::Command,
     keyspace::{AwaitsStart, Wait, Watched},
+    prefetch::MAX_PARTS,
     reply::Reply,
-    stay::hub::Stake,
-    tunnel::ClientId,
+    stay::{hub::Stake, roll},
+    tunnel::{ClientId, spurs::Leash},
 };
 
 /// The most that one connection's answers hold before they are taken. At 30 ms to the ledger it allows about 500 MB/s.
@@ -57,9 +68,20 @@ pub fn watch_bytes(command: &Command) -> usize {
     2 * command.bytes() + (command.keys().count() + 1) * WATCH_BYTES
 }
 
+/// The conversation words it, for a request in doubt. A read behind those gets it as it is.
+fn unproven() -> Error {
+    Error::try_again("the tenant's owner was lost before it answered")
+}
+
 pub struct Runner {
     job: Arc<Job>,
     client: ClientId,
+    sitting: Option<Sitting>,
+    listed: Option<roll::Entry>,
+    reads: Reads,
+    previews: Previews,
+    /// That of a tunnel on a spur, with the end of that.
+    leash: Option<(Leash, Rare<WaitForCancellationFutureOwned>)>,
     /// The session's end.
     closed: Rare<WaitForCancellationFutureOwned>,
     queue: VecDeque<Queued>,
@@ -71,6 +93,7 @@ pub struct Runner {
     state: State,
     head: Head,
     gate: Gate,
+    pacing: Pacing,
     watching: Watching,
     waiter: Option<Box<Waiter>>,
     mail: Option<Box<Mail>>,
@@ -86,6 +109,8 @@ struct Queued {
     /// What the ledger has been asked since the batch came.
     arrived: Option<Arrived>,
     now: Option<LedgerTime>,
+    /// Its keys have been fetched while it waited.
+    is_fetched: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -164,13 +189,43 @@ impl Runner {
             state: State::Idle,
             head: Head::default(),
             gate: Gate::default(),
+            pacing: Pacing::default(),
             client,
+            sitting: None,
+            listed: None,
+            reads: Reads::default(),
+            previews: Previews::default(),
+            leash: None,
             waiter: None,
             mail: None,
             checked_pause: None,
             must_check: false,
             must_yield: false,
         })
+    }
+
+    /// Lets it take batches in envelopes, in this history. It has begun in the generation with this number.
+    pub fn sit(&mut self, (history, generation): (History, u64)) {
+        self.sitting = Some(Sitting { session: self.client, history, generation });
+    }
+
+    /// From now on it writes only while the `leash` holds, and leaves when its spur is ending.
+    pub fn tether(&mut self, leash: Leash) {
+        let ending = Rare::new(Box::pin(leash.ending.clone().cancelled_owned()));
+        self.leash = Some((leash, ending));
+    }
+
+    /// `None` if it takes no envelopes.
+    pub fn footing(&self, is_far: bool) -> Option<Footing> {
+        let Sitting { history, .. } =
+            self.sitting.filter(|_| self.session().machine().levels.allow(Level::NINE))?;
+        Some(Footing { history, date: self.session().time().as_millis() / 1000, is_far })
+    }
+
+    /// Has `CLIENT LIST` say this of the connection.
+    pub fn show(&mut self, card: roll::Card) {
+        self.pacing.is_eager = card.is_eager;
+        self.listed.get_or_insert_with(|| self.job.stay.roll.entry()).show(card);
     }
 
     pub fn server(&self) -> Arc<Server> {
@@ -215,7 +270,12 @@ impl Runner {
         // A message waits for a confirmation of its own.
         let guard =
             self.job.guard.as_ref().filter(|_| !order.batch.may_write(order.done..order.batch.requests()));
-        self.queue.push_back(Queued { arrived: guard.and_then(|it| it.arrived.clone()), order, now: None });
+        self.queue.push_back(Queued {
+            arrived: guard.and_then(|it| it.arrived.clone()),
+            order,
+            now: None,
+            is_fetched: false,
+        });
         // What it has no room for may hold a write.
         self.gate.is_urgent = is_urgent || !self.takes_orders();
     }
@@ -253,6 +313,8 @@ impl Runner {
     pub fn held_bytes(&self) -> usize {
         let standing_bytes = self.waiter.as_ref().map_or(0, |waiter| waiter.standing.bytes);
         self.gate.bytes
+            + self.reads.bytes
+            + self.previews.bytes
             + self.watching.bytes
             + standing_bytes
             + self.mail.as_ref().map_or(0, |mail| mail.bytes)
@@ -263,7 +325,15 @@ impl Runner {
         self.gate.renewed = Some(now);
     }
 
+    /// What has held its requests back since the last call.
+    pub fn take_strain(&mut self) -> Option<Strain> {
+        self.pacing.strain.take()
+    }
+
     pub fn next_answer(&mut self) -> Option<Answer<'static>> {
+        if let Some(preview) = self.previews.pop() {
+            return Some(preview);
+        }
         if self.gate.is_fenced() {
             match self.state {
                 State::Working { .. } => return None,
@@ -271,6 +341,9 @@ impl Runner {
             }
         }
         let answer = self.gate.pop(self.state == State::Leaving, self.mail.is_some());
+        if self.gate.bytes == 0 && self.previews.bytes > 0 {
+            self.previews.settle(u64::MAX);
+        }
         // Its watches are just those that the client has been told of, unless an answer has been left out.
         if matches!(answer, Some(Answer::Left))
             && self.gate.bytes == 0
@@ -292,6 +365,9 @@ impl Runner {
         self.notice_thaw();
         let mut has_moved = match self.state {
             State::Idle if self.closed.poll(context).is_ready() => self.leave(),
+            State::Idle if self.leash.as_mut().is_some_and(|(_, ending)| ending.poll(context).is_ready()) => {
+                self.leave()
+            }
             State::Idle => self.begin(&mut means),
             State::Gathering { requests, batches } => {
                 self.state = State::Gathering { requests, batches: self.queue.len() };
@@ -312,6 +388,7 @@ impl Runner {
             (self.watching, has_moved) = (Watching::default(), true);
         }
         has_moved |= self.await_turn(context, &mut means) | self.take_mail(context, &mut means);
+        has_moved |= self.previews.poll(context);
         self.gate.clear(context, means.clock, &self.job) | has_moved
     }
 
@@ -344,10 +421,26 @@ impl Runner {
         {
             return false;
         }
-        let Order { batch, done, terms, deadline, .. } = order;
+        let Order { batch, done, terms, deadline, envelope, .. } = order;
+        let is_in_doubt = envelope.is_some_and(|it| it.is_in_doubt);
         let mut requests = self.head.limit.unwrap_or(usize::MAX).min(batch.requests() - done);
         if !terms.may_write || means.clock.now >= *deadline || means.is_out_of_touch {
             requests = (*done..done + requests).take_while(|at| !batch.may_write(*at..at + 1)).count();
+        }
+        if requests > 0 {
+            match self.pacing.judge(self.job.session.pace(), order, requests, means.clock) {
+                Verdict::Run(count) => requests = count,
+                Verdict::Wait => return false,
+                Verdict::Refuse(strain) => {
+                    match batch.kind {
+                        _ if !is_in_doubt => self.turn_away(requests, strain),
+                        Kind::Watch(_) | Kind::Receipt => self.fail(1, unproven()),
+                        // Only the docket can tell which of them a lost owner has run.
+                        _ => self.submit(requests, 0, Some(strain)),
+                    }
+                    return true;
+                }
+            }
         }
         match batch.kind {
             // Only the conversation can give the write more time.
@@ -355,10 +448,12 @@ impl Runner {
                 _ = self.leave()
             }
             _ if requests == 0 => self.fail(
-                1,
+                (*done..batch.requests()).take_while(|at| batch.may_write(*at..at + 1)).count().max(1),
                 Error::try_again("it has waited too long, behind an earlier request or for a paused host"),
             ),
-            Kind::Volumes if self.job.guard.is_some() => {
+            // A write behind them may have run, so they would begin too late.
+            Kind::Watch(_) | Kind::Subscribe | Kind::Receipt if is_in_doubt => self.fail(1, unproven()),
+            Kind::Volumes if self.job.guard.is_some() || self.leash.is_some() => {
                 self.fail(1, Error::TooLarge("a program cannot open volumes".into()))
             }
             // Any client can list the subscriptions.
@@ -378,13 +473,13 @@ impl Runner {
             _ if std::mem::take(&mut self.must_check) => self.start(Task::Check, requests),
             _ if std::mem::take(&mut self.must_yield) => self.start(Task::AwaitSweeper, requests),
             Kind::Receipt => self.start(Task::Receipt, 1),
-            _ if self.has_lost_watches(batch.kind) && !batch.has_script() => {
+            _ if self.has_lost_watches(batch.kind) && !batch.has_script() && !is_in_doubt => {
                 self.answer(1, Answer::one(Reply::Aborted))
             }
             Kind::Watch(_) if !self.make_room_to_watch(watch_bytes(&batch.commands[0]), means.charge) => {
                 self.fail(1, Exhausted.into())
             }
-            _ => self.submit(requests, FREE_BYTES.saturating_sub(backlog_bytes)),
+            _ => self.submit(requests, FREE_BYTES.saturating_sub(backlog_bytes), None),
         }
         true
     }
@@ -415,8 +510,10 @@ impl Runner {
         self.watching.bytes + bytes < FREE_BYTES / 2 || charge.share().try_charge(bytes).is_ok()
     }
 
-    fn submit(&mut self, requests: usize, free_bytes: usize) {
-        let Queued { order: Order { batch, done, .. }, arrived, now } = &self.queue[0];
+    /// With a `refusal`, it runs no request.
+    fn submit(&mut self, requests: usize, free_bytes: usize, refusal: Option<Strain>) {
+        let Queued { order: Order { batch, done, envelope, deadline, .. }, arrived, now, .. } =
+            &self.queue[0];
         let range = *done..done + requests;
         if arrived.is_none()
             && batch.kind == Kind::Commands
@@ -437,7 +534,17 @@ impl Runner {
             watched.is_none() && self.job.guard.is_none() && !matches!(batch.kind, Kind::Watch(_));
         let (moment, ticket) = (self.job.begin_step(*now), self.waiter.as_ref().map(|it| it.standing.ticket));
         let passes_others = self.head.waiting_since.is_some_and(|since| since.elapsed() > 2 * TURN);
+        let once = self.sitting.zip(*envelope).map(|(sitting, envelope)| {
+            self.reads.settle(envelope.settled);
+            self.previews.settle(envelope.settled);
+            // A run has its replies early in any case.
+            let tag = self.job.guard.is_none().then(|| self.previews.next_tag(self.job.session.machine()));
+            let earlier = if batch.may_write(range.clone()) { self.reads.clone() } else { Reads::default() };
+            let leash = self.leash.as_ref().map(|(leash, _)| leash.clone());
+            Box::new(Once { sitting, envelope, earlier, leash, tag, refusal })
+        });
         let step = Step {
+            once,
             batch: batch.clone(),
             range,
             watched,
@@ -446,8 +553,16 @@ impl Runner {
             free_bytes,
             ticket,
             passes_others,
+            // An early answer does not wait at the gate.
+            may_leave_unread: batch.kind == Kind::Commands
+                && requests <= MAX_PARTS
+                && self.job.guard.is_none()
+                && self.job.errands.has_room(),
         };
-        self.start(Task::Submit { step, arrived: arrived.clone(), may_run_again }, requests);
+        self.start(
+            Task::Submit { step, arrived: arrived.clone(), may_run_again, deadline: *deadline },
+            requests,
+        );
     }
 
     /// Says whether the task has ended.
@@ -461,7 +576,10 @@ impl Runner {
             self.give_up(requests, is_overdue);
             return true;
         }
-        let Poll::Ready(outcome) = self.poll_task(context, requests) else { return false };
+        let Poll::Ready(outcome) = self.poll_task(context, requests) else {
+            self.fetch_for_those_behind();
+            return false;
+        };
         self.state = State::Idle;
         match outcome {
             Outcome::Again => {}
@@ -577,7 +695,15 @@ impl Runner {
                 has_published,
                 mut stake,
                 unstored,
+                entered,
+                unread: (generation, unread),
             }) => {
+                self.pacing.note_replies(self.job.session.pace(), reply_bytes, means.clock.now);
+                let long = entered.and_then(|Entered { generation, next, replies, long }| {
+                    self.reads.note(generation, replies, next.is_some());
+                    next.into_iter().for_each(|next| self.previews.note_write(next));
+                    long
+                });
                 if let Some(flushes) = unstored {
                     self.tell_of_unstored_scripts(flushes);
                 }
@@ -592,7 +718,10 @@ impl Runner {
                     Ok(ran) => self.gate.push_early(ran.replies, may_write, reply_bytes, means.clock.now),
                     Err(pending) => {
                         let gated = self.gate.push_pending(pending, order, requests, ticket, reply_bytes);
+                        gated.unread = Unread::start(&self.job, generation, unread);
+                        long.into_iter().for_each(|long| self.previews.add(long, &gated.unread));
                         (gated.has_published, gated.stake) = (has_published, stake);
+                        gated.may_ask_again = order.envelope.is_some() && self.mail.is_none();
                         gated.may_run_again = self.job.guard.is_none()
                             && matches!(
                                 order.batch.kind,
@@ -613,6 +742,15 @@ impl Runner {
                 }
                 self.stand_in_line(lacks, generation);
             }
+            // Not even a run hears these early.
+            Some(Progress::Recalled { requests, reply_bytes, previewed }) => {
+                self.gate
+                    .push_pending(pending, &self.queue[0].order, requests, None, reply_bytes)
+                    .previewed = previewed;
+                self.advance(requests);
+            }
+            Some(Progress::Refused(strain, requests)) => self.turn_away(requests, strain),
+            Some(Progress::Unproven(requests)) => self.fail(requests, unproven()),
             Some(Progress::Barred) => _ = self.leave(),
             // Its `OK` says nothing about the records, so it need not pass the gate: `EXEC` does.
             Some(Progress::Watched(keys)) => self.keep_watching(keys),
@@ -656,6 +794,18 @@ impl Runner {
         self.answer(1, Answer::one(Reply::OK));
     }
 
+    /// For requests that no owner has run.
+    fn turn_away(&mut self, requests: usize, strain: Strain) {
+        let Some(envelope) = self.queue[0].order.envelope else { return self.fail(requests, strain.into()) };
+        if let Some(generation) = self.session().tenant().generation() {
+            self.reads.note_refusal(generation, envelope.number..envelope.number + requests as u64, strain);
+        }
+        match envelope.is_in_doubt {
+            true => self.answer(requests, Answer::Refused { strain, requests }),
+            false => self.fail(requests, strain.into()),
+        }
+    }
+
     fn fail(&mut self, requests: usize, error: Error) {
         self.answer(requests, Answer::Failed { error, requests });
     }
@@ -669,7 +819,10 @@ impl Runner {
     /// Passes over requests whose answers are at the gate.
     fn advance(&mut self, requests: usize) {
         self.head = Head { limit: self.head.limit, ..Head::default() };
-        self.queue[0].order.done += requests;
+        self.pacing.pass(requests);
+        let Order { done, envelope, .. } = &mut self.queue[0].order;
+        *done += requests;
+        envelope.iter_mut().for_each(|envelope| envelope.number += requests as u64);
         if let Some(Queued { order, .. }) =
             self.queue.pop_front_if(|it| it.order.done == it.order.batch.requests())
         {

@@ -1,9 +1,12 @@
 //! All that a runner waits for, one thing at a time. A task may be dropped at any moment.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use keelbox_enclave::{Arrived, COMMIT_WINDOW, Error, Exhausted, LedgerTime, Pending};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::job::{Job, Ran, Step};
 use crate::{
@@ -28,6 +31,7 @@ pub enum Task {
         step: Step,
         arrived: Option<Arrived>,
         may_run_again: bool,
+        deadline: Instant,
     },
     /// Has the ledger's confirmation travel while the reads run.
     Arrive,
@@ -57,20 +61,22 @@ pub enum Outcome {
 
 impl Task {
     pub async fn perform(self, job: Arc<Job>) -> Outcome {
-        let Self::Submit { step, arrived, may_run_again } = self else {
+        let Self::Submit { step, arrived, may_run_again, deadline } = self else {
             // Boxed, so that the common case stays a small future.
             return Box::pin(self.perform_other(&job)).await.unwrap_or_else(Outcome::Failed);
         };
         let (batch, range, owned) = (step.batch.clone(), step.range.clone(), job.clone());
+        let reads_values = !step.may_leave_unread;
+        let has_meta = || job.shared.timeline.has_had_meta(batch.database);
+        // Among plain strings, most writes are blind.
+        let keeps_the_lock = batch.may_write(range.clone()) && (has_meta() || batch.has_script());
+        let in_line = keeps_the_lock.then_some(deadline);
         let parts = || {
-            prefetch::parts(
-                batch.commands_of(range).iter(),
-                batch.database,
-                job.shared.timeline.has_had_meta(batch.database),
-            )
+            job.is_cold.store(true, Relaxed);
+            prefetch::parts(batch.commands_of(range), batch.database, has_meta(), reads_values)
         };
         let pending =
-            job.session.submit_many(move |txn| owned.run(txn, &step), arrived.as_ref(), parts).await;
+            job.session.submit_many(move |txn| owned.run(txn, &step), arrived.as_ref(), in_line, parts).await;
         let is_leaving = pending.is_failed() && job.session.is_closed();
         if may_run_again && !is_leaving { Outcome::Provisional(pending) } else { Outcome::Submitted(pending) }
     }

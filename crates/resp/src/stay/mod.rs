@@ -4,6 +4,7 @@ pub mod hub;
 pub mod lines;
 mod lockers;
 pub mod mailbox;
+pub mod roll;
 mod scripts;
 
 use std::{
@@ -46,6 +47,7 @@ impl Budgets {
 pub struct Stay {
     pub lines: Arc<Lines>,
     pub hub: Arc<Hub>,
+    pub roll: Arc<roll::Roll>,
     pub scripts: scripts::Unstored,
     /// Those that other clients have run while they could not be stored.
     pub put_off_scripts: scripts::Unstored,
@@ -68,9 +70,10 @@ pub struct Absentee {
 pub type Lookout = Arc<AbortOnDropHandle<()>>;
 
 impl Stay {
-    pub fn new(budgets: &Budgets, first_generation: u64) -> Arc<Self> {
+    pub fn new(budgets: &Budgets, tenant: &keelbox_chain::TenantName, first_generation: u64) -> Arc<Self> {
         Arc::new(Self {
             lines: Arc::default(),
+            roll: roll::Roll::new(tenant.clone()),
             hub: Arc::new(Hub::new(budgets.openings.clone(), first_generation)),
             scripts: scripts::Unstored::new(budgets.scripts.clone()),
             put_off_scripts: scripts::Unstored::new(budgets.scripts.clone()),

@@ -12,16 +12,22 @@ use std::{
 use bytes::Buf;
 use keelbox_chain::RunId;
 use keelbox_enclave::{
-    Charge, Client, Error, Exhausted, FREE_BYTES, PATIENCE, Relayer, Session, Traffic, pause,
+    Charge, Client, Error, Exhausted, FREE_BYTES, Front, PATIENCE, Relayer, Seen, Session, Traffic,
+    claim_overdue_turn, docket::Envelope, pause,
 };
 use keelbox_machine::Stream;
 use keelbox_volume::{Guard, lane::Lane};
 use tokio::{io::AsyncWriteExt, time::Instant};
 
-use super::{Admission, BUFFER_BYTES, Login, ToOwner, ToRelay, Wire, gathering::Gathering};
+use super::{
+    Admission, BUFFER_BYTES, Login, ToOwner, ToRelay, Wire,
+    envelopes::{self, Envelopes},
+    gathering::Gathering,
+    spurs::Stem,
+};
 use crate::{
     Server,
-    batch::{Answer, Batch, Kind, Order},
+    batch::{Answer, Batch, Kind, LONGEST_WAIT, Order, Preview},
     clock::{Alarm, Clock},
     conversation::discarded,
     message::Message,
@@ -32,13 +38,25 @@ use crate::{
 };
 
 const RELAY_POLL: Duration = Duration::from_secs(1);
+/// A relay whose dates are further than this from the ledger's time is told that time again.
+const STRAY_SECS: u64 = 2;
+/// How often a relay is told of a strain that lasts.
+const STRAIN_REPEAT: Duration = Duration::from_millis(250);
 
 struct Far {
     wire: Wire,
-    /// `None` on a run's lane, whose other end is the tenant's own.
+    /// `None` on a run's lane.
     relayer: Option<Relayer>,
+    /// Its other end is a host, and not the tenant's own process.
+    is_trusted: bool,
     runner: Box<Runner>,
     gathering: Gathering,
+    envelopes: Envelopes,
+    /// That of the next batch.
+    envelope: Option<Envelope>,
+    /// The date of the last footing that the relay was given.
+    told_date: Option<u64>,
+    told_strain: Option<Instant>,
     /// What is left of the answer that is being sent, and its memory.
     replies: vec::IntoIter<Reply>,
     messages: vec::IntoIter<Arc<Message>>,
@@ -77,24 +95,44 @@ enum Stage {
     Left,
 }
 
-/// Serves another host's tunnel until it ends.
-pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, relayer: Relayer) -> io::Result<()> {
+/// Serves another host's tunnel until it ends, or one on a spur if it has a `stem`.
+pub async fn serve(
+    server: Arc<Server>,
+    stream: Stream,
+    client: Client,
+    relayer: Relayer,
+    stem: Option<Stem>,
+) -> io::Result<()> {
     let mut wire = Wire::new(stream);
-    let Login { ticket, name, secret, assurance } = wire.receive().await?;
+    let Login { mut ticket, name, secret, assurance } = wire.receive().await?;
+    if let (Some(ticket), Some(stem)) = (&mut ticket, &stem) {
+        ticket.client.0 = stem.process;
+    }
+    let (tenant, leash) = stem.map(|it| (it.session.tenant().clone(), it.leash)).unzip();
     let log_in = async {
-        let session = crate::search::log_in(&server.enclave.tenant(&name).await?, &secret, assurance).await?;
+        let arrival = server.enclave.env().fence_count();
+        let tenant = match tenant {
+            Some(tenant) => tenant,
+            None => server.enclave.tenant(&name).await?,
+        };
+        let session = crate::search::log_in(&tenant, &secret, assurance, arrival).await?;
+        ticket.map(|_| session.take_place()).transpose()?;
         client.admit(session.share())?;
-        Ok::<Session, Error>(session)
+        Ok::<_, Error>((session.history().await?, session))
     };
     let served = async {
         let session = Box::pin(log_in).await;
         let admission: Admission = session.clone().map(drop);
         wire.put(&admission);
         wire.send_all().await?;
-        let (Ok(session), Some(ticket)) = (session, ticket) else { return Ok(()) };
+        let (Ok((history, session)), Some(ticket)) = (session, ticket) else { return Ok(()) };
         // A host that is stopping waits for its last replies to leave.
         let claim = server.enclave.env().relayed_clients.token();
         let mut far = Far::new(wire, Some(relayer), Runner::new(&server, session, ticket.client));
+        far.runner.sit(history);
+        far.is_trusted = leash.is_none();
+        let _connected = leash.as_ref().map(|_| server.enclave.env().fronts.connect(Front::Records));
+        leash.into_iter().for_each(|leash| far.runner.tether(leash));
         // The requests that follow take the tenant's time.
         tokio::task::yield_now().await;
         while !poll_fn(|context| far.turn(context)).await? {
@@ -103,7 +141,12 @@ pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, relayer:
         let _claim = (far.stage == Stage::Left).then_some(claim);
         far.finish().await
     };
-    let served = Box::pin(served);
+    let mut served = Box::pin(served);
+    // A client may be waiting for its login too, or for the end of its last tunnel.
+    let served = poll_fn(move |context| {
+        claim_overdue_turn(None);
+        served.as_mut().poll(context)
+    });
     let Some(ticket) = ticket else { return served.await };
     server.seats.in_turn(ticket, served).await.unwrap_or(Ok(()))
 }
@@ -123,6 +166,10 @@ pub fn serve_lane(
     let mut far =
         Far::new(Wire::new(Box::new(lane)), None, Runner::guarded(server, session, client, Some(guard)));
     async move {
+        let session = far.runner.session().clone();
+        Box::pin(session.history()).await.into_iter().for_each(|history| far.runner.sit(history));
+        let _connected = session.fronts().connect(Front::Records);
+        drop(session);
         while let Ok(false) = poll_fn(|context| far.turn(context)).await {
             pause().await;
         }
@@ -135,9 +182,14 @@ impl Far {
             charge: runner.session().share().empty_charge(),
             wire,
             takes_flushes: relayer.is_some(),
+            is_trusted: false,
             relayer,
             runner,
             gathering: Gathering::default(),
+            envelopes: Envelopes::default(),
+            envelope: None,
+            told_date: None,
+            told_strain: None,
             replies: Default::default(),
             messages: Default::default(),
             payload: Default::default(),
@@ -161,7 +213,7 @@ impl Far {
             .then(|| (self.runner.server(), self.runner.session().clone(), self.wire.input.to_vec()));
         let mut stream = { self }.wire.stream;
         if let Some((server, session, unread)) = volumes {
-            crate::serve_volumes(server, session, &mut stream, unread).await;
+            crate::serve_volumes(server, session, &mut stream, unread, true).await;
             return stream.shutdown().await;
         }
         stream.shutdown().await?;
@@ -186,6 +238,7 @@ impl Far {
                 && !self.relayer.as_ref().is_none_or(Relayer::has_stayed),
         };
         has_moved |= self.runner.poll(context, means);
+        self.tell_strain(clock.now);
         self.encode();
         has_moved |= self.send(context, &mut clock)?;
         let requests_bytes = self.gathering.bytes + self.runner.queued_bytes();
@@ -194,6 +247,7 @@ impl Far {
         room::charge_connection(&mut self.charge, held_bytes);
 
         let is_over = self.has_answered() && self.encoding_bytes == 0 && self.wire.output.is_empty();
+        claim_overdue_turn(clock.next);
         if has_moved || is_over {
             return Poll::Ready(Ok(is_over));
         }
@@ -221,7 +275,13 @@ impl Far {
         if self.take_frames()? {
             return Ok(true);
         }
+        let unread_bytes = self.wire.input.len();
         let has_read = self.takes_frames() && !self.is_starving() && self.wire.poll_fill(context)?.is_ready();
+        // A host reports its client's bytes, and a lane's are counted with its connection's.
+        if has_read && !self.is_trusted && self.relayer.is_some() {
+            let received_bytes = (self.wire.input.len() - unread_bytes) as u64;
+            self.runner.session().count(Traffic { received_bytes, ..Traffic::default() });
+        }
         self.owes_word |= has_read;
         Ok(has_read && (self.take_frames()? | true))
     }
@@ -248,7 +308,20 @@ impl Far {
             ToOwner::TakesBookmarks => {}
             ToOwner::TakesFlushes => self.takes_flushes = true,
             ToOwner::StandIn(flushes) => self.gathering.end_stand_in(flushes)?,
-            ToOwner::Bill(_) if self.relayer.is_none() => {}
+            ToOwner::TakesFooting => self.tell_footing(),
+            ToOwner::Envelope(envelope)
+                if self.told_date.is_some() && envelopes::is_well_formed(&envelope) =>
+            {
+                let date = self.runner.footing(true).map_or(0, |it| it.date);
+                if envelope.date.abs_diff(date) > STRAY_SECS && self.told_date != Some(date) {
+                    self.tell_footing();
+                }
+                self.envelope = Some(envelope);
+            }
+            ToOwner::Card(card) if card.is_well_formed() => self.runner.show(card),
+            ToOwner::Envelope(_) | ToOwner::Card(_) => return Err(io::ErrorKind::InvalidData.into()),
+            ToOwner::NextEnvelope(unsettled) => self.envelope = Some(self.envelopes.next(unsettled)?),
+            ToOwner::Bill(_) if !self.is_trusted => {}
             ToOwner::Bill(traffic) => {
                 self.runner.session().count(traffic);
                 self.bills += traffic;
@@ -257,13 +330,14 @@ impl Far {
                 let Gathering { commands, bytes, is_dropped, .. } = std::mem::take(&mut self.gathering);
                 let batch = Batch { number: 0, kind, dialect, database, commands };
                 self.dialect = dialect;
+                let envelope = self.envelope.take().inspect(|it| self.envelopes.pass(*it, requests));
                 // No client has asked for its subscriptions to be brought, or gets the replies.
                 let own_requests = if kind.brings_subscriptions() { requests } else { 0 };
                 self.free_bytes += own_requests * b"+OK\r\n".len();
                 self.billed_requests +=
-                    if terms.is_billed && self.relayer.is_some() { requests } else { own_requests };
+                    if terms.is_billed && self.is_trusted { requests } else { own_requests };
                 match kind {
-                    Kind::Exec(_) if is_dropped => {
+                    Kind::Exec(_) if is_dropped && !envelope.is_some_and(|it| it.is_in_doubt) => {
                         self.runner.tell_of_unstored_scripts(None);
                         self.runner.refuse(Answer::one(discarded()));
                     }
@@ -276,6 +350,7 @@ impl Far {
                     }
                     _ if batch.requests() != requests
                         || !batch.is_well_formed()
+                        || envelope.is_some_and(|it| !envelopes::is_well_formed(&it))
                         || self.runner.has_attempt() =>
                     {
                         return Err(io::ErrorKind::InvalidData.into());
@@ -283,17 +358,47 @@ impl Far {
                     _ => {
                         let bytes = bytes + size_of::<(Batch, Order)>();
                         let deadline = match &self.relayer {
-                            Some(relayer) => relayer.moment(deadline),
+                            Some(relayer) if self.is_trusted => relayer.moment(deadline),
+                            Some(relayer) => {
+                                relayer.moment(deadline.min(LONGEST_WAIT)).min(Instant::now() + PATIENCE)
+                            }
                             None => Instant::now() + deadline.min(PATIENCE),
                         };
-                        self.runner.push(Order { batch: Arc::new(batch), done: 0, bytes, deadline, terms });
-                        let switches = kind == Kind::Volumes && self.relayer.is_some();
+                        self.runner.push(Order {
+                            batch: Arc::new(batch),
+                            done: 0,
+                            bytes,
+                            deadline,
+                            terms,
+                            envelope,
+                        });
+                        let switches = kind == Kind::Volumes && self.is_trusted;
                         self.stage = if switches { Stage::Switching } else { Stage::Open };
                     }
                 }
             }
         }
         Ok(())
+    }
+
+    fn tell_footing(&mut self) {
+        let footing = self.runner.footing(true).map(|it| (it.history, it.date));
+        self.told_date = footing.map(|(_, date)| date);
+        self.wire.put(&ToRelay::Footing(footing));
+    }
+
+    /// Only a relay that has asked for a footing can read it, and none reads on behind the answer that gives it volumes.
+    fn tell_strain(&mut self, now: Instant) {
+        if let Some(strain) = self.runner.take_strain()
+            && self.told_date.is_some()
+            && self.stage == Stage::Open
+            && self.told_strain.is_none_or(|told| now >= told + STRAIN_REPEAT)
+            && self.messages.len() + self.payload.len() == 0
+            && self.wire.output.len() < BUFFER_BYTES
+        {
+            self.told_strain = Some(now);
+            self.wire.put(&ToRelay::Strained(strain));
+        }
     }
 
     /// Drops a long batch that has no room, or whose room a smaller tenant needs. Says whether it has.
@@ -334,6 +439,8 @@ impl Far {
     }
 
     fn encode(&mut self) {
+        // A relay counts its client's requests, and the errors that it words. A tenant's own process has no metrics.
+        let (mut seen, is_trusted) = (Seen::default(), self.is_trusted);
         while self.wire.output.len() < BUFFER_BYTES {
             if self.messages.len() + self.payload.len() > 0 {
                 self.encode_message();
@@ -348,11 +455,26 @@ impl Far {
             match self.runner.next_answer() {
                 Some(Answer::Replies(replies)) => {
                     self.encoding_bytes = replies.iter().map(Reply::bytes).sum();
+                    seen.requests += if is_trusted { 0 } else { replies.len() as u64 };
+                    replies.iter().filter_map(Reply::as_error).for_each(|text| seen.note_error(text, 1));
                     self.replies = replies.into_iter();
                 }
                 Some(Answer::Failed { error, requests }) => {
-                    self.billed_requests = self.billed_requests.saturating_sub(requests);
+                    self.note_failure(&error, requests, &mut seen);
                     self.wire.put(&ToRelay::Failed { error, requests });
+                }
+                Some(Answer::Refused { strain, requests }) => {
+                    self.note_failure(&strain.into(), requests, &mut seen);
+                    self.wire.put(&ToRelay::Refused { strain, requests });
+                }
+                Some(Answer::Preview(Preview { number, tag, reply })) => {
+                    self.wire.put(&ToRelay::Preview { number, tag, len: reply.len() as u32 });
+                    self.wire.output.extend_from_slice(&reply);
+                }
+                Some(Answer::Previewed(tag)) => {
+                    self.billed_requests = self.billed_requests.saturating_sub(1);
+                    seen.requests += u64::from(!is_trusted);
+                    self.wire.put(&ToRelay::Previewed(tag));
                 }
                 Some(Answer::Blocked(blocked)) => self.wire.put(&ToRelay::Blocked(blocked)),
                 Some(Answer::Unstored(Some(flushes))) if self.takes_flushes => {
@@ -367,12 +489,15 @@ impl Far {
                 Some(Answer::MessagesLost) => self.wire.put(&ToRelay::MessagesLost),
                 Some(Answer::Bookmark(bookmark)) => self.wire.put(&ToRelay::Bookmark(bookmark)),
                 Some(Answer::Left) => {
-                    // A lane's other end is the tenant's, which finds its own way.
-                    let heir = self.relayer.as_ref().and_then(|_| self.runner.heir());
+                    // The tenant's own process finds its own way.
+                    let heir = self.is_trusted.then(|| self.runner.heir()).flatten();
                     self.wire.put(&ToRelay::Left(self.bills, heir));
                     self.stage = Stage::Left;
                 }
-                Some(Answer::Encoded { .. }) => unreachable!("only a tunnel encodes"),
+                Some(Answer::Lost) => self.stage = Stage::Left,
+                Some(Answer::Encoded { .. } | Answer::Footing(_) | Answer::Strained(_)) => {
+                    unreachable!("only a route says so")
+                }
                 None => break,
             }
         }
@@ -381,6 +506,18 @@ impl Far {
             self.wire.put(&ToRelay::Noted);
         }
         self.owes_word &= self.wire.output.is_empty();
+        let session = self.runner.session();
+        session.fronts().note(Front::Records, Some(session.name()), &mut seen);
+    }
+
+    fn note_failure(&mut self, error: &Error, requests: usize, seen: &mut Seen) {
+        self.billed_requests = self.billed_requests.saturating_sub(requests);
+        if !self.is_trusted
+            && let Reply::Error(text) = Reply::failure(error, true)
+        {
+            seen.requests += requests as u64;
+            seen.note_error(&text, requests);
+        }
     }
 
     /// Goes on with the messages that are being sent.

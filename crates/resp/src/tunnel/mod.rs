@@ -3,11 +3,13 @@
 //! Each side sends frames in postcard. A client's words and an owner's replies follow their frames as bytes of a stated
 //! length, so nothing in them can pass for a frame.
 
+mod envelopes;
 mod far;
 mod gathering;
 mod join;
 mod near;
 mod seats;
+pub mod spurs;
 
 use std::{
     io,
@@ -18,7 +20,10 @@ use std::{
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use keelbox_chain::{Head, TenantName};
-use keelbox_enclave::{Error, Traffic};
+use keelbox_enclave::{
+    Error, Strain, Traffic,
+    docket::{Envelope, History},
+};
 use keelbox_machine::Stream;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -30,7 +35,7 @@ pub use self::{
     seats::{ClientId, Seats, Ticket},
 };
 use crate::{
-    batch::{Blocked, Kind, Terms},
+    batch::{Blocked, Kind, Tag, Terms},
     message::{Bookmark, Scope},
     reply::Dialect,
 };
@@ -72,6 +77,14 @@ enum ToOwner {
     TakesFlushes,
     /// The words since the last command are a [stand-in](crate::commands::Command::stand_in), with this count of flushes.
     StandIn(u64),
+    /// From level 9. It asks for a [`ToRelay::Footing`], after which envelopes may come.
+    TakesFooting,
+    /// That of the next [`ToOwner::Run`].
+    Envelope(Envelope),
+    /// The same, if it goes on from the last in all but this: how many requests before it have no reply yet.
+    NextEnvelope(u64),
+    /// From level 9.
+    Card(crate::stay::roll::Card),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,6 +109,22 @@ enum ToRelay {
     Unstored,
     /// With the count of flushes. From level 9.
     UnstoredAt(u64),
+    /// With the ledger's time in seconds, unless the owner keeps no docket.
+    Footing(Option<(History, u64)>),
+    /// From level 9, and only after a footing.
+    Strained(Strain),
+    /// These three answer only what has come in an envelope.
+    Refused {
+        strain: Strain,
+        requests: usize,
+    },
+    /// With the length of its reply, which follows.
+    Preview {
+        number: u64,
+        tag: Tag,
+        len: u32,
+    },
+    Previewed(Tag),
 }
 
 /// Whether these bytes of an owner's may tell a client anything of the records.
@@ -107,6 +136,8 @@ pub fn may_hold_answer(mut bytes: &[u8]) -> bool {
         | ToRelay::MessagesLost
         | ToRelay::Bookmark(_)
         | ToRelay::Noted
+        | ToRelay::Footing(_)
+        | ToRelay::Strained(_)
         | ToRelay::Left(..)
         | ToRelay::Failed { error: Error::TryAgain(_) | Error::Fenced(_), .. },
         rest,

@@ -1,6 +1,7 @@
 //! The end of a tunnel at the client's host.
 
 use std::{
+    future::poll_fn,
     io,
     task::{Context, Poll, ready},
 };
@@ -14,9 +15,9 @@ use keelbox_machine::{
 };
 use tokio::{io::AsyncWriteExt, time::Instant};
 
-use super::{Admission, BUFFER_BYTES, Login, Ticket, ToOwner, ToRelay, Wire};
+use super::{Admission, BUFFER_BYTES, Login, Ticket, ToOwner, ToRelay, Wire, envelopes::Envelopes};
 use crate::{
-    batch::{Answer, Draft, Kind, Order},
+    batch::{Answer, Draft, Footing, Kind, Order, Preview},
     clock::{Clock, ROOM_POLL},
     commands::Command,
     message::Message,
@@ -25,7 +26,7 @@ use crate::{
 
 /// A tunnel on which an owner has accepted the client.
 pub struct Link {
-    /// A lane has neither an owner that it knows by name, nor that owner's clock.
+    /// Only a host knows it by name. A lane lacks its clock too.
     pub owner: Option<Owner>,
     /// Whom it named as it left.
     pub heir: Option<Head>,
@@ -47,6 +48,9 @@ pub struct Link {
     wants_bookmarks: bool,
     /// It has yet to say [`ToOwner::TakesFlushes`], once these allow that.
     wants_flushes: Option<Levels>,
+    /// The same for [`ToOwner::TakesFooting`].
+    wants_footing: Option<Levels>,
+    envelopes: Envelopes,
     /// The bills that are to be sent, and the sum of those that have been.
     unsent: Traffic,
     sent: Traffic,
@@ -62,23 +66,42 @@ struct Position {
 impl Link {
     /// The inner error is the owner's own.
     pub async fn log_in(
-        (stream, owner, clock): (Stream, Owner, OwnersClock),
+        (stream, owner, clock): (Stream, Option<Owner>, OwnersClock),
         ticket: Option<Ticket>,
         name: TenantName,
         secret: Bytes,
         assurance: crate::search::Assurance,
+        levels: &Levels,
     ) -> io::Result<Result<Box<Self>, Error>> {
-        let mut wire = Wire::new(stream);
-        wire.put(&Login { ticket, name, secret, assurance });
-        wire.send_all().await?;
-        Ok(wire.receive::<Admission>().await?.map(|()| Self::new(wire, Some(owner), Some(clock))))
+        let mut link = Self::new(Wire::new(stream), owner, Some(clock));
+        link.wire.put(&Login { ticket, name, secret, assurance });
+        link.wants_footing = ticket.map(|_| levels.clone());
+        let has_asked = link.ask_for_footing();
+        link.wire.send_all().await?;
+        let admission = link.wire.receive::<Admission>().await?;
+        // It is just behind, and the client's first write is to have an envelope too.
+        while has_asked && admission.is_ok() && link.wire.peek::<ToRelay>()?.is_none() {
+            poll_fn(|context| link.wire.poll_fill(context)).await?;
+        }
+        Ok(admission.map(|()| link))
     }
 
     /// A run's lane, which needs no login.
     pub fn on_lane(lane: Stream, levels: &Levels) -> Box<Self> {
         let mut link = Self::new(Wire::new(lane), None, None);
         (link.wants_bookmarks, link.wants_flushes) = (true, Some(levels.clone()));
+        link.wants_footing = Some(levels.clone());
+        link.ask_for_footing();
         link
+    }
+
+    /// Says whether it has. There must be room for a frame.
+    fn ask_for_footing(&mut self) -> bool {
+        let is_due = self.wants_footing.take_if(|levels| levels.allow(Level::NINE)).is_some();
+        if is_due {
+            self.wire.put(&ToOwner::TakesFooting);
+        }
+        is_due
     }
 
     fn new(wire: Wire, owner: Option<Owner>, clock: Option<OwnersClock>) -> Box<Self> {
@@ -95,6 +118,8 @@ impl Link {
             is_finished: false,
             wants_bookmarks: false,
             wants_flushes: None,
+            wants_footing: None,
+            envelopes: Envelopes::default(),
             unsent: Traffic::default(),
             sent: Traffic::default(),
         })
@@ -115,6 +140,15 @@ impl Link {
 
     pub fn takes_orders(&mut self) -> bool {
         self.encode_order() && self.has_room()
+    }
+
+    /// An owner that has been asked for a footing can read one.
+    pub fn takes_card(&mut self) -> bool {
+        self.wants_footing.is_none() && self.takes_orders()
+    }
+
+    pub fn show(&mut self, card: crate::stay::roll::Card) {
+        self.wire.put(&ToOwner::Card(card));
     }
 
     pub fn push(&mut self, order: Order) {
@@ -162,7 +196,7 @@ impl Link {
             self.wire.put(&ToOwner::Bill(std::mem::take(&mut self.unsent)));
         }
         let Some(order) = self.order.take() else { return true };
-        let Order { batch, done, deadline, terms, .. } = &order;
+        let Order { batch, done, deadline, terms, envelope, .. } = &order;
         let (kind, dialect, range) = (batch.kind, batch.dialect, *done..batch.requests());
         if !self.encode(Some(batch.number), batch.commands_of(range.clone()), &[], dialect) {
             self.order = Some(order);
@@ -174,6 +208,12 @@ impl Link {
         }
         if self.wants_flushes.take_if(|levels| batch.has_script() && levels.allow(Level::NINE)).is_some() {
             self.wire.put(&ToOwner::TakesFlushes);
+        }
+        if kind != Kind::Volumes {
+            self.ask_for_footing();
+        }
+        if let Some(envelope) = envelope {
+            self.wire.put(&self.envelopes.frame(*envelope, range.len()));
         }
         let deadline = self.clock.as_ref().map_or_else(|| *deadline - Instant::now(), |it| it.at(*deadline));
         self.wire.put(&ToOwner::Run {
@@ -241,6 +281,11 @@ impl Link {
         self.wire.send(context).unwrap_or(false)
     }
 
+    /// Whether the next answer has come, and is a footing.
+    pub fn has_footing(&self) -> bool {
+        matches!(self.wire.peek(), Ok(Some((ToRelay::Footing(_), _))))
+    }
+
     /// Passes the next answer to `take`. A long message is left with the owner until the connection's `charge` has room for it.
     pub fn poll_answer<T>(
         &mut self,
@@ -258,6 +303,23 @@ impl Link {
                 Some((ToRelay::Blocked(blocked), len)) => (Answer::Blocked(blocked), len),
                 Some((ToRelay::Unstored, len)) => (Answer::Unstored(None), len),
                 Some((ToRelay::UnstoredAt(flushes), len)) => (Answer::Unstored(Some(flushes)), len),
+                Some((ToRelay::Footing(told), len)) => (
+                    Answer::Footing(told.map(|(history, date)| Footing { history, date, is_far: true })),
+                    len,
+                ),
+                Some((ToRelay::Strained(strain), len)) => (Answer::Strained(strain), len),
+                Some((ToRelay::Refused { strain, requests }, len)) => {
+                    (Answer::Refused { strain, requests }, len)
+                }
+                Some((ToRelay::Previewed(tag), len)) => (Answer::Previewed(tag), len),
+                Some((ToRelay::Preview { number, tag, len }, start))
+                    if let Some(reply) = self.wire.input.get(start..start + len as usize) =>
+                {
+                    (
+                        Answer::Preview(Preview { number, tag, reply: Bytes::copy_from_slice(reply) }),
+                        start + reply.len(),
+                    )
+                }
                 Some((ToRelay::Woken, len)) => (Answer::Woken, len),
                 Some((ToRelay::MessagesLost, len)) => (Answer::MessagesLost, len),
                 Some((ToRelay::Bookmark(bookmark), len)) => (Answer::Bookmark(bookmark), len),

@@ -1,16 +1,17 @@
 //! The connections that the sandbox makes. Nothing says whose each is, so a job's exit waits for all that were closed
 //! while it ran, and fails if one was not delivered.
 
-use super::relay::{Command, FIRST_LOOK, PARTING_PATIENCE, RAREST_LOOK, Undelivered};
+use super::relay::{Command, FIRST_LOOK, PARTING_PATIENCE, RAREST_LOOK, Undelivered, is_unix};
 use super::source::Source;
 use crate::sandbox::{Connections, Flow};
 use crate::sys;
 use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -19,18 +20,25 @@ use tokio::time::sleep;
 #[derive(Default)]
 pub struct Calls {
     /// Of `--connect`, `--link` and `--records`.
-    pub listeners: Mutex<Vec<SocketAddr>>,
+    listeners: Mutex<Vec<SocketAddr>>,
+    /// Those that are Unix sockets. The kernel's table does not have their connections.
+    sockets: Mutex<Vec<OwnedFd>>,
+    pub in_hand: InHand,
     open: Mutex<HashMap<u64, Arc<Call>>>,
     count: AtomicU64,
     watches: Mutex<Vec<Weak<Watch>>>,
 }
 
+/// Whoever takes a connection from a Unix socket holds a clone, until that has [begun](Calls::begin).
+pub type InHand = Arc<()>;
+
 /// How far one connection's bytes have come.
 #[derive(Default)]
 pub struct Call {
     number: u64,
-    /// `None` if it was reset before we took it.
+    /// `None` if it was reset before we took it, or came through a Unix socket.
     flow: Option<Flow>,
+    is_unix: bool,
     pub sent_bytes: AtomicU64,
     /// Our end inside, if a relay reads it.
     pub inner: OnceLock<Weak<Source>>,
@@ -41,6 +49,12 @@ pub struct Call {
 }
 
 impl Call {
+    /// Whether it came through a Unix socket, and a process still has it.
+    fn is_held(&self) -> bool {
+        self.is_unix
+            && self.inner.get().and_then(Weak::upgrade).is_some_and(|it| !sys::has_hung_up(it.as_fd()))
+    }
+
     /// Whether it was closed without a byte, as a probe of a port is. Its peer may never answer.
     fn is_empty(&self, table: &Connections) -> bool {
         self.flow.is_some_and(|it| table.has_gate_had_close(it))
@@ -56,10 +70,26 @@ pub struct Watch {
 }
 
 impl Calls {
+    pub fn add_listener(&self, listener: &OwnedFd) -> io::Result<()> {
+        match is_unix(listener) {
+            true => self.sockets.lock().push(listener.try_clone()?),
+            false => self.listeners.lock().push(rustix::net::getsockname(listener)?.try_into()?),
+        }
+        Ok(())
+    }
+
+    /// Whether a connection to a Unix socket has yet to begin. It looks in the order in which one moves.
+    fn has_newcomer(&self) -> bool {
+        let has_backlog =
+            |it| poll(&mut [PollFd::new(it, PollFlags::IN)], Some(&Timespec::default())) != Ok(0);
+        self.sockets.lock().iter().any(has_backlog) || Arc::strong_count(&self.in_hand) > 1
+    }
+
     pub fn begin(&self, inner: &Source) -> Arc<Call> {
         let call = Arc::new(Call {
             number: self.count.fetch_add(1, SeqCst),
             flow: Flow::of(inner),
+            is_unix: is_unix(inner),
             ..Call::default()
         });
         self.open.lock().insert(call.number, call.clone());
@@ -93,7 +123,7 @@ impl Calls {
 impl Command {
     /// Call it before a job starts. `None` if the sandbox can call nobody.
     pub async fn watch_calls(&self) -> io::Result<Option<Arc<Watch>>> {
-        if self.calls.listeners.lock().is_empty() {
+        if self.calls.listeners.lock().is_empty() && self.calls.sockets.lock().is_empty() {
             return Ok(None);
         }
         let mut earlier = self.closed_calls().await?;
@@ -138,7 +168,8 @@ impl Command {
     async fn closed_calls(&self) -> io::Result<HashSet<Option<Flow>>> {
         let table = self.connections().await?;
         let mut closed = HashSet::from_iter(table.calls(&self.calls.listeners.lock()).map(Some));
-        for call in self.calls.open.lock().values() {
+        closed.extend(self.calls.has_newcomer().then_some(None));
+        for call in self.calls.open.lock().values().filter(|it| !it.is_held()) {
             if !call.is_delivered.load(SeqCst) && !call.is_empty(&table) {
                 closed.insert(call.flow);
             } else if call.flow.is_some() {

@@ -21,6 +21,7 @@ mod room;
 mod source;
 mod stdio;
 mod sweeps;
+mod target;
 mod witness;
 
 pub use errands::Desk;
@@ -30,3 +31,4 @@ pub use locks::hold_locks;
 pub use pipes::insulate;
 pub use ports::{BACKLOG, Ports};
 pub use stdio::{Delivery, check_delivery, close_output, copy_output, pass_output, unread_output};
+pub use target::Target;

@@ -1,12 +1,13 @@
-//! The listeners for TCP connections through the gate, made from outside (`--publish`) or by the command (`--connect`).
+//! The listeners for connections through the gate, made from outside (`--publish`) or by the command (`--connect`).
 
-use super::calls::Call;
+use super::calls::{Call, InHand};
 use super::door::{Door, Visit};
 use super::hold::Gate;
 use super::places::{Place, Pool};
-use super::relay::{Command, Relay, Undelivered, prepare, reset_on_close};
+use super::relay::{Command, RETRY_PAUSE, Relay, Undelivered, is_unix, prepare, reset_on_close};
 use super::source::Source;
 use super::sweeps::{Moment, Origin};
+use super::target::Target;
 use crate::sandbox::{Sandbox, Tables};
 use crate::sys;
 use crate::volume::Lost;
@@ -29,7 +30,6 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 pub const BACKLOG: u32 = 65_535;
 /// A client that comes while the command is starting waits this long for it to listen.
 pub const STARTUP_PATIENCE: Duration = Duration::from_secs(30);
-const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub struct Ports {
@@ -89,11 +89,11 @@ impl Ports {
         })
     }
 
-    /// Passes each connection that the command makes to this listener on to `address`.
-    pub fn connect(&self, listener: OwnedFd, address: String) -> io::Result<()> {
+    /// Passes each connection that the command makes to this listener on to `target`.
+    pub fn connect(&self, listener: OwnedFd, target: Target) -> io::Result<()> {
         self.take_calls(listener, move |ports, inner, origin, call| {
-            let (relay, address) = (Relay::new(ports.command, inner, origin, call), address.clone());
-            async move { relay.call(&address).await }
+            let (relay, target) = (Relay::new(ports.command, inner, origin, call), target.clone());
+            async move { relay.call(&target).await }
         })
     }
 
@@ -106,7 +106,7 @@ impl Ports {
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
-        self.command.calls.listeners.lock().push(net::getsockname(&listener)?.try_into()?);
+        self.command.calls.add_listener(&listener)?;
         self.accept(listener, move |ports, inner, origin| {
             let (command, call) = (ports.command.clone(), ports.command.calls.begin(&inner));
             serve(ports, inner, origin, call.clone())
@@ -152,7 +152,8 @@ impl Ports {
         let (places, mut empty_at) = (self.pool.for_a_port(), self.command.sweeps.now());
         self.tasks.spawn(async move {
             while let place = places.take().await
-                && let Some((socket, origin)) = ports.next_connection(&listener, &mut empty_at).await
+                && let Some((socket, origin, _in_hand)) =
+                    ports.next_connection(&listener, &mut empty_at).await
             {
                 ports.follow(place, serve(ports.clone(), socket, origin));
             }
@@ -178,14 +179,20 @@ impl Ports {
         &self,
         listener: &AsyncFd<OwnedFd>,
         empty_at: &mut Moment,
-    ) -> Option<(Arc<Source>, Origin)> {
+    ) -> Option<(Arc<Source>, Origin, Option<InHand>)> {
+        let is_unix = is_unix(listener);
         loop {
             // The command may have connected and written just before it ended.
             let (has_ended, now) = (self.command.ended.is_cancelled(), self.command.sweeps.now());
+            let in_hand = is_unix.then(|| self.command.calls.in_hand.clone());
             let accepted = net::accept_with(listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK);
-            match accepted.map_err(io::Error::from).and_then(prepare) {
-                Ok(socket) => {
-                    return Some((socket, Origin { made_after: empty_at.clone(), taken_after: now }));
+            match accepted.map_err(io::Error::from).and_then(prepare).map(|it| (it, in_hand)) {
+                Ok((socket, in_hand)) => {
+                    return Some((
+                        socket,
+                        Origin { made_after: empty_at.clone(), taken_after: now },
+                        in_hand,
+                    ));
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock && has_ended => return None,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {

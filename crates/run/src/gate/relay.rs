@@ -1,7 +1,8 @@
-//! One TCP connection through the gate.
+//! One connection through the gate.
 //!
 //! - The peer sees an orderly close only if the command made one, it passed the gate, and every byte came before it.
-//!   Every other end, our own death included, is a reset, so that half an answer cannot pass for a whole one.
+//!   Every other end, our own death included, is a reset, so that half an answer cannot pass for a whole one. A Unix socket
+//!   has no reset, and is simply closed.
 //! - The connection lasts until the peer has taken every byte. If we give up before that, it fails with [`Undelivered`].
 
 use super::calls::{Call, Calls};
@@ -9,17 +10,17 @@ use super::door::Door;
 use super::hold::{Gate, Held, Output};
 use super::source::Source;
 use super::sweeps::{Exposure, Origin, Sweeps};
+use super::target::Target;
 use crate::sandbox::{Connections, Flow, Sandbox, Tables};
 use crate::sys;
 use anyhow::{Result, bail};
 use keelbox_machine::PeerWatch;
-use rustix::net::{self, Shutdown, sockopt};
+use rustix::net::{self, AddressFamily, Shutdown, sockopt};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -29,6 +30,8 @@ pub const PARTING_PATIENCE: Duration = Duration::from_secs(10);
 /// The kernel does not say when a peer has taken bytes, so we look, ever less often.
 pub const FIRST_LOOK: Duration = Duration::from_millis(1);
 pub const RAREST_LOOK: Duration = Duration::from_millis(500);
+/// Between attempts to make or take a connection.
+pub const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// A larger queue in the kernel would make a peer that reads nothing look quick, and earn it room.
 const MAX_UNSENT_BYTES: i32 = 256 << 10;
 /// How often we ask whether the command has let go of a connection that it had closed for writing.
@@ -98,17 +101,17 @@ impl Relay {
         self.run(self.command.gate.hold(self.inner.clone()), outer).await
     }
 
-    pub async fn call(self, address: &str) -> Result<()> {
+    pub async fn call(self, target: &Target) -> Result<()> {
         // Its first bytes wait in the same round trip as the connection.
         let held = self.command.gate.hold(self.inner.clone());
         reset_on_close(&self.inner, true)?;
         self.command.gate.pass().await?;
         let connected = tokio::select! {
             biased;
-            connected = TcpStream::connect(address) => connected,
+            connected = target.connect() => connected,
             () = self.command.stalled(|| 0) => Err(ErrorKind::TimedOut.into()),
         };
-        match connected.and_then(|outer| prepare(outer.into_std()?.into())) {
+        match connected.and_then(prepare) {
             Ok(outer) => {
                 self.call.outer.get_or_init(|| Arc::downgrade(&outer));
                 self.run(held, &outer).await
@@ -118,7 +121,7 @@ impl Relay {
                 Err(error.into())
             }
             Err(error) if self.inner.has_spoken() && !self.can_be_told().await => {
-                bail!(Undelivered(format!("cannot connect to {address}: {error}")))
+                bail!(Undelivered(format!("cannot connect to {target}: {error}")))
             }
             Err(error) => Err(error.into()),
         }
@@ -127,12 +130,14 @@ impl Relay {
     async fn run(&self, held: Held, outer: &Source) -> Result<()> {
         [&self.inner, outer].iter().try_for_each(|socket| reset_on_close(socket, true))?;
         // The command's own probes reach only us.
-        let watch = PeerWatch::new(outer.as_fd())?;
-        sys::limit_unsent(outer.as_fd(), MAX_UNSENT_BYTES)?;
+        let watch = (!is_unix(outer)).then(|| PeerWatch::new(outer.as_fd())).transpose()?;
+        if watch.is_some() {
+            sys::limit_unsent(outer.as_fd(), MAX_UNSENT_BYTES)?;
+        }
         let closed = CancellationToken::new();
         let outward = async { self.outward(held, outer).await.map(|()| closed.cancel()) };
         let Err(error) = tokio::try_join!(outward, self.inward(outer, &closed)) else { return Ok(()) };
-        let has_vanished = watch.has_given_up() || outer.has_timed_out();
+        let has_vanished = watch.is_some_and(|it| it.has_given_up()) || outer.has_timed_out();
         if has_vanished && !closed.is_cancelled() && self.inner.has_spoken() && !self.can_be_told().await {
             bail!(Undelivered("a peer stopped answering before it had taken every byte".into()));
         }
@@ -159,7 +164,7 @@ impl Relay {
         self.patiently(outer, taken(outer, 1)).await?;
         reset_on_close(outer, false)?;
         self.call.is_delivered.store(true, SeqCst);
-        Ok(self.probe_inner()?)
+        if is_unix(&self.inner) { Ok(()) } else { Ok(self.probe_inner()?) }
     }
 
     /// Has the command's end, which it has closed for writing, fail once it has let go of it.
@@ -175,6 +180,7 @@ impl Relay {
             closed.cancelled().await;
             tokio::select! {
                 () = self.inner.failed() => {}
+                () = hung_up(&self.inner), if is_unix(&self.inner) => {}
                 () = broken.cancelled() => {}
                 () = self.command.ended.cancelled() => {}
             }
@@ -205,6 +211,9 @@ impl Relay {
 
     /// Whether the command will learn of a reset.
     pub async fn can_be_told(&self) -> bool {
+        if is_unix(&self.inner) {
+            return !sys::has_hung_up(self.inner.as_fd()) && !self.command.ending.is_cancelled();
+        }
         let now = self.command.connections().await;
         let has_owner = |flow| now.is_ok_and(|now| now.has_owner(flow));
         self.inner.was_reset() || (self.flow.is_some_and(has_owner) && !self.command.ending.is_cancelled())
@@ -237,6 +246,13 @@ pub async fn taken(outer: &Source, spare: usize) -> io::Result<()> {
     }
 }
 
+/// Waits until the other end of a Unix socket has let go of it.
+async fn hung_up(socket: &Source) {
+    while !sys::has_hung_up(socket.as_fd()) {
+        sleep(PROBE_PERIOD).await;
+    }
+}
+
 /// Copies until the peer closes. What the command no longer takes is dropped, since closing a socket with
 /// unread bytes would reset it, and destroy an answer that is still on its way.
 async fn copy(outer: &Source, inner: &Source, broken: &CancellationToken) -> io::Result<()> {
@@ -250,8 +266,14 @@ async fn copy(outer: &Source, inner: &Source, broken: &CancellationToken) -> io:
 }
 
 pub fn prepare(socket: OwnedFd) -> io::Result<Arc<Source>> {
-    sockopt::set_tcp_nodelay(&socket, true)?;
+    if !is_unix(&socket) {
+        sockopt::set_tcp_nodelay(&socket, true)?;
+    }
     Source::new(socket)
+}
+
+pub fn is_unix(socket: impl AsFd) -> bool {
+    sockopt::socket_domain(socket) == Ok(AddressFamily::UNIX)
 }
 
 pub fn reset_on_close(socket: impl AsFd, reset: bool) -> io::Result<()> {

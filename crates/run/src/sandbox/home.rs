@@ -1,7 +1,7 @@
 //! The command's home folder: a second root of the volume's filesystem, so it lasts as the volume does.
 
 use super::mounts::{self, WRITABLE};
-use super::{HOME, VOLUME};
+use super::{HOME, volume};
 use crate::volume::tree::HOME_DOOR;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
@@ -26,7 +26,7 @@ const PARTS: [&str; 4] = ["XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_DATA_HOME", 
 
 /// The volume must be served by now.
 pub fn mount() -> io::Result<()> {
-    mounts::bind(&Path::new(VOLUME).join(OsStr::from_bytes(HOME_DOOR)), WRITABLE, Path::new(HOME))
+    mounts::bind(&volume().join(OsStr::from_bytes(HOME_DOOR)), WRITABLE, Path::new(HOME))
 }
 
 /// Gives a way to [`mount`] it after this thread has given up its privileges.
@@ -39,10 +39,14 @@ pub fn mount_later() -> io::Result<impl FnOnce() -> io::Result<()>> {
     })
 }
 
-/// Sends the command's state here, and leaves its installed programs in the user's own home folder.
-pub fn move_in(command: &mut Command, has_volume: bool) {
-    let home = if has_volume { HOME } else { SCRATCH_HOME };
-    command.env("HOME", home);
+pub fn path(has_volume: bool) -> &'static str {
+    if has_volume { HOME } else { SCRATCH_HOME }
+}
+
+/// Sends the command's state to `home`, and leaves its installed programs in the user's own home folder.
+///
+/// It may look the user up, which loads libraries. So it must never run in an image's root.
+pub fn move_in(command: &mut Command, home: &str) {
     let Some(users) = env::home_dir().filter(|home| home.is_absolute()) else { return };
     for (variable, folder, sign) in INSTALLERS {
         if env::var_os(variable).is_none() && users.join(folder).join(sign).is_dir() {

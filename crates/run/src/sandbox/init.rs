@@ -6,10 +6,11 @@ use super::errands::Errands;
 use super::kill::Killer;
 use super::last_look::Tracer;
 use super::launch::Launch;
+use super::root::Root;
 use super::suspension::Suspension;
 use super::{
-    Plan, VOLUME, flusher, home, lifeline, network, privileges, probe, rehearsal, root, streams, sync_calls,
-    syncer,
+    Plan, flusher, home, lifeline, network, privileges, probe, rehearsal, root, streams, sync_calls, syncer,
+    volume,
 };
 use crate::sys;
 use anyhow::{Context, Result, ensure};
@@ -47,16 +48,15 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     process::setsid()?;
     crate::signals::release_requests();
     sys::close_all_on_exec().context("it needs Linux 6.6 or later")?;
-    let callers_folder = plan.callers_folder.clone();
-    let mut launch = Launch { has_volume: plan.has_volume, callers_folder, left_out: String::new() };
+    let mut launch = Launch::new(plan);
 
     let (probe_fuse, rehearsal_fuse) = (root::open_fuse()?, root::open_fuse()?);
     // These look at the machine's folders. In the sandbox a path could lead to the volume, which nobody serves yet.
     let [mut understudy, mut command] = [(); 2].map(|()| launch.command(&plan.command));
     understudy.process_group(0);
-    let (fuse, machine, guard) = root::build(plan)?;
+    let Root { fuse, machine, guard, sockets } = root::build(plan)?;
     let mount_home = plan.has_volume.then(home::mount_later).transpose()?;
-    let (left_out, refresher) = machine.keep_fresh()?;
+    let (left_out, refresher) = machine.map(|it| it.keep_fresh()).transpose()?.unwrap_or_default();
     launch.left_out = left_out;
     let explain = |error: &io::Error| launch.cannot_run(&plan.command, error);
     if plan.has_volume {
@@ -65,7 +65,7 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     if plan.is_rehearsed {
         rehearsal::rehearse(understudy, rehearsal_fuse, guard, events, explain)?;
     }
-    let listeners = network::set_up(plan)?;
+    let listeners = network::set_up(plan, sockets)?;
     let (inner_streams, streams) = streams::create(&plan.wiring)?;
     streams::adopt(&inner_streams, &plan.wiring)?;
     streams::lead_group(&mut command, &plan.wiring);
@@ -85,12 +85,12 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     events.send(&Event::Descriptor, sync_calls::intercept()?.as_ref().map(AsFd::as_fd))?;
 
     proceed()?;
-    std::env::set_current_dir(VOLUME).context("cannot enter the volume")?;
+    std::env::set_current_dir(volume()).context("cannot enter the volume")?;
     let back_door =
         plan.has_volume.then(syncer::BackDoor::open).transpose().context("cannot enter the volume")?;
     mount_home.map_or(Ok(()), |mount| mount()).context("cannot mount the home folder")?;
     launch.choose_folder(&mut command);
-    guard.raise().context("cannot close the machine's sockets and pipes")?;
+    guard.raise().context("cannot close the ways to the machine's files")?;
     let spawned = command.spawn();
     // The command must be alone in holding its streams, so that its closing them is seen.
     drop(command);

@@ -24,12 +24,13 @@ const REFRESH_PERIOD: Duration = Duration::from_millis(500);
 const REFRESH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Asks for a refresh out of turn. The answer is that the inner sender is dropped.
-pub struct Refresher(Sender<Sender<()>>);
+#[derive(Default)]
+pub struct Refresher(Option<Sender<Sender<()>>>);
 
 impl Refresher {
     pub fn refresh(&self) {
         let (request, done) = mpsc::channel();
-        drop(self.0.send(request));
+        drop(self.0.as_ref().map(move |it| it.send(request)));
         let _ = done.recv_timeout(REFRESH_PATIENCE);
     }
 }
@@ -152,7 +153,7 @@ impl Machine {
                 self.refresh();
             }
         })?;
-        Ok((left_out, Refresher(refresher)))
+        Ok((left_out, Refresher(Some(refresher))))
     }
 
     fn refresh(&mut self) {
@@ -174,7 +175,7 @@ pub fn stand_in(path: &Path, metadata: &fs::Metadata, target: &Path) -> io::Resu
     Ok(())
 }
 
-fn copy_owner_and_mode(metadata: &fs::Metadata, target: &Path) -> io::Result<()> {
+pub fn copy_owner_and_mode(metadata: &fs::Metadata, target: &Path) -> io::Result<()> {
     // A user namespace knows only its own user.
     let _ = lchown(target, Some(metadata.uid()), Some(metadata.gid()));
     fs::set_permissions(target, metadata.permissions())

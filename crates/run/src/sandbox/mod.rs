@@ -13,6 +13,7 @@ mod direct_calls;
 mod errands;
 pub mod flusher;
 mod home;
+mod image;
 mod init;
 mod kill;
 mod last_look;
@@ -45,6 +46,7 @@ pub use channel::{CannotRun, Channel, Ending, Event, MAX_MESSAGE_BYTES, Order, R
 pub use children::killed_by;
 pub use connections::{Connections, Flow, Tables};
 pub use errands::Errand;
+pub use image::Image;
 pub use names::Names;
 pub use privileges::ONLY_IDS;
 pub use streams::{Streams, Wiring};
@@ -62,22 +64,35 @@ use std::ffi::OsString;
 use std::io;
 use std::net::{IpAddr, SocketAddrV4};
 use std::os::fd::{AsFd, OwnedFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use sync_calls::SyncCalls;
 use syncer::Syncer;
 
-/// Where the command finds its volume.
-pub const VOLUME: &str = "/volume";
+/// Where the command finds its volume, unless an [`Image`] has another place.
+const VOLUME: &str = "/volume";
 /// The command's home folder, which is kept with its volume. It hides none of the machine's, where programs may be installed.
 const HOME: &str = "/keelbox-home";
 
+/// The image's place for the volume. A process builds one sandbox, and sets this before it forks.
+static MOUNT: OnceLock<PathBuf> = OnceLock::new();
+
+/// Where the command finds its volume.
+fn volume() -> &'static Path {
+    MOUNT.get().map_or(Path::new(VOLUME), PathBuf::as_path)
+}
+
 /// Whether a path in the sandbox, with no links in it, is on the volume's filesystem.
 pub fn lasts(path: &Path) -> bool {
-    path.starts_with(VOLUME) || path.starts_with(HOME)
+    path.starts_with(volume()) || path.starts_with(HOME)
 }
 
 pub struct Plan {
     pub command: Vec<OsString>,
+    /// What `--env` sets.
+    pub variables: Vec<(OsString, OsString)>,
+    /// Its root, if that does not show the machine's files.
+    pub image: Option<Image>,
     /// Loopback addresses inside the sandbox on which the gate listens.
     pub listen: Vec<SocketAddrV4>,
     pub names: Names,
@@ -89,14 +104,14 @@ pub struct Plan {
     /// Whether it takes [`Errand`]s.
     pub is_controlled: bool,
     pub wiring: Wiring,
-    pub callers_folder: std::path::PathBuf,
+    pub callers_folder: PathBuf,
     /// Those of the filesystems that hold the secret, which the command must not see.
     pub secrets_devices: std::collections::BTreeSet<u64>,
 }
 
 /// The outer ends of everything that crosses the sandbox's wall.
 pub struct Ends {
-    /// `/dev/fuse`, mounted at [`VOLUME`].
+    /// `/dev/fuse`, mounted at [`volume`].
     pub fuse: OwnedFd,
     /// The sandbox's `/proc`.
     pub processes: OwnedFd,
@@ -112,6 +127,8 @@ pub struct Ends {
     pub lock_calls: LockCalls,
     /// In the order of [`Plan::listen`].
     pub listeners: Vec<OwnedFd>,
+    /// In the order of [`Image::sockets`].
+    pub sockets: Vec<OwnedFd>,
     /// The name server's socket, if there are any [`Plan::names`].
     pub lookups: Option<OwnedFd>,
     pub streams: Streams,
@@ -131,6 +148,9 @@ impl Sandbox {
     ///
     /// This forks, so call it on the main thread before any other is started.
     pub fn build(plan: &Plan, preview: Preview) -> Result<(Self, Ends)> {
+        if let Some(mount) = plan.image.as_ref().and_then(|it| it.mount.clone()) {
+            MOUNT.get_or_init(|| mount);
+        }
         let ((orders, inner_orders), (events, inner_events)) = (Channel::pair()?, Channel::pair()?);
         let ((syncs, inner_syncs), (drops, inner_drops)) = (Channel::pair()?, Channel::pair()?);
         let ((flushes, inner_flushes), (life, inner_life)) = (Channel::pair()?, Channel::pair()?);
@@ -165,6 +185,7 @@ impl Sandbox {
         let mut next = || sandbox.next_descriptor();
         let (fuse, processes, errands) = (next()?, next()?, next()?.into());
         let tables = Tables::open(&processes).context("cannot list its connections")?;
+        let sockets = plan.image.iter().flat_map(|it| &it.sockets).map(|_| next()).collect::<Result<_>>()?;
         let listeners = plan.listen.iter().map(|_| next()).collect::<Result<_>>()?;
         let lookups = (!plan.names.is_empty()).then(next).transpose()?;
         let streams = Streams::receive(&plan.wiring, &mut next)?;
@@ -189,6 +210,7 @@ impl Sandbox {
                 sync_calls,
                 lock_calls,
                 listeners,
+                sockets,
                 lookups,
                 streams,
             },
@@ -214,7 +236,7 @@ impl Sandbox {
 
     /// The device number of the volume. It makes no call to it, which nobody would answer if we were killed meanwhile.
     pub fn volume_device(&self) -> io::Result<u64> {
-        let path = format!("/proc/{}/root{VOLUME}", self.pid.as_raw_nonzero());
+        let path = format!("/proc/{}/root{}", self.pid.as_raw_nonzero(), volume().display());
         let found = fs::statx(fs::CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
         Ok(fs::makedev(found.stx_dev_major, found.stx_dev_minor))
     }

@@ -38,14 +38,10 @@ impl Names {
         self.0.iter().zip((FIRST_ADDRESS.to_bits()..).map(Ipv4Addr::from_bits))
     }
 
-    /// The sandbox's own files in `/etc`, with their contents.
-    fn files(&self) -> Vec<(&'static str, String)> {
-        if self.is_empty() {
-            return Vec::new();
-        }
-        let machines = fs::read("/etc/hosts").unwrap_or_default();
+    /// The sandbox's own files in `/etc`, with their contents. They keep the loopback addresses among these `other_hosts`.
+    fn files(&self, other_hosts: &str) -> [(&'static str, String); 2] {
         let mut hosts: String = self.all().map(|(name, address)| format!("{address} {name}\n")).collect();
-        for line in String::from_utf8_lossy(&machines).lines() {
+        for line in other_hosts.lines() {
             let words = line.split('#').next().unwrap_or_default().split_whitespace();
             let kept: Vec<_> = words.filter(|word| self.address_of(word).is_none()).collect();
             // No other address can be reached, and the name server says so.
@@ -53,19 +49,29 @@ impl Names {
                 hosts += &(kept.join(" ") + "\n");
             }
         }
-        vec![("hosts", hosts), ("resolv.conf", format!("nameserver {}\nsearch .\n", SERVER.ip()))]
+        [("hosts", hosts), ("resolv.conf", format!("nameserver {}\nsearch .\n", SERVER.ip()))]
     }
 
     /// Writes them in the folder `workshop`, and mounts each over the machine's in `etc`, if that has one.
     pub(super) fn cover_files(&self, workshop: &Path, etc: &Path) -> io::Result<()> {
+        if self.is_empty() {
+            return Ok(());
+        }
+        let files = self.files(&String::from_utf8_lossy(&fs::read("/etc/hosts").unwrap_or_default()));
         for (name, contents) in
-            self.files().into_iter().filter(|(name, _)| etc.join(name).symlink_metadata().is_ok())
+            files.into_iter().filter(|(name, _)| etc.join(name).symlink_metadata().is_ok())
         {
-            fs::write(workshop.join(name), contents)?;
-            fs::set_permissions(workshop.join(name), fs::Permissions::from_mode(0o644))?;
+            write_for_all(&workshop.join(name), &contents)?;
             mounts::bind(&workshop.join(name), READ_ONLY, &etc.join(name))?;
         }
         Ok(())
+    }
+
+    /// An image counts on its engine for both files.
+    pub(super) fn write_for_an_image(&self, etc: &Path) -> io::Result<()> {
+        let system = rustix::system::uname();
+        let own = format!("127.0.0.1 localhost {}\n::1 localhost", system.nodename().to_string_lossy());
+        self.files(&own).iter().try_for_each(|(name, contents)| write_for_all(&etc.join(name), contents))
     }
 
     /// The name server's socket, if there are any names.
@@ -80,4 +86,9 @@ impl Names {
         net::bind(&socket, &SERVER)?;
         Ok(Some(socket))
     }
+}
+
+fn write_for_all(path: &Path, contents: &str) -> io::Result<()> {
+    fs::write(path, contents)?;
+    fs::set_permissions(path, fs::Permissions::from_mode(0o644))
 }

@@ -3,7 +3,7 @@
 //! It mounts a filesystem of two files, as a volume is mounted, which [`crate::volume::serve_probe`] serves.
 
 use super::channel::{Channel, Event};
-use super::{VOLUME, root, syncer};
+use super::{root, syncer, volume};
 use crate::sys;
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{self, Mode};
@@ -32,11 +32,11 @@ pub fn probe(fuse: File, events: &Channel) -> Result<()> {
     let mount_and_try = || {
         // The namespace belongs to this thread, and ends with it.
         sys::unshare(UnshareFlags::NEWNS)?;
-        root::mount_fuse(&fuse, Path::new(VOLUME))?;
+        root::mount_fuse(&fuse, volume())?;
         events.send(&Event::Descriptor, Some(fuse.as_fd()))?;
         drop(fuse);
-        look_after_a_store(&Path::new(VOLUME).join(SPARSE_NAME))?;
-        try_habits(&Path::new(VOLUME).join("file"))
+        look_after_a_store(&volume().join(SPARSE_NAME))?;
+        try_habits(&volume().join("file"))
     };
     let tried = thread::scope(|scope| {
         thread::Builder::new().spawn_scoped(scope, mount_and_try)?.join().expect("it does not panic")

@@ -3,17 +3,15 @@
 //! Only the kernel knows for sure: it follows links, `#!` lines and loaders, and checks modes and formats. So the
 //! command is really started, where it can change nothing and reach nobody, and is killed at once.
 
-use super::VOLUME;
 use super::channel::{CannotRun, Channel, Event};
 use super::outlets::Guard;
-use super::{home, privileges, root};
+use super::{home, privileges, root, volume};
 use crate::sys;
 use anyhow::{Context, Result};
 use rustix::mount::MountAttrFlags;
 use rustix::thread::UnshareFlags;
 use std::fs::File;
 use std::os::fd::AsFd;
-use std::path::Path;
 use std::process::{Command, Stdio};
 use std::{io, thread};
 
@@ -41,7 +39,7 @@ pub fn rehearse(
 fn isolate(fuse: File, guard: Guard, events: &Channel) -> Result<io::Result<()>> {
     // The command is the first process of its namespace, so whatever it starts dies with it.
     sys::unshare(UnshareFlags::NEWNS | UnshareFlags::NEWIPC | UnshareFlags::NEWPID)?;
-    root::mount_fuse(&fuse, Path::new(VOLUME))?;
+    root::mount_fuse(&fuse, volume())?;
     events.send(&Event::Descriptor, Some(fuse.as_fd()))?;
     drop(fuse);
     let has_home = home::mount();

@@ -1,13 +1,16 @@
 //! The sandbox's root folder.
 
+use super::image::Image;
 use super::machine::Machine;
 use super::mounts::{self, DEVICES, READ_ONLY, WRITABLE, path_of};
 use super::outlets::Guard;
-use super::{HOME, Plan, VOLUME, network, scratch};
+use super::{HOME, Plan, VOLUME, network, scratch, volume};
 use crate::sys;
 use anyhow::{Context, Result};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::mount::{self, MountAttrFlags, MountPropagationFlags, UnmountFlags};
 use rustix::process::{self, getegid, geteuid};
+use std::collections::BTreeSet;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
@@ -30,8 +33,18 @@ pub fn open_fuse() -> Result<fs::File> {
     fuse.context("it needs FUSE, and cannot open /dev/fuse")
 }
 
-/// Builds a new root and moves into it. Gives the volume's `/dev/fuse`, which nobody serves yet.
-pub fn build(plan: &Plan) -> Result<(OwnedFd, Machine, Guard)> {
+pub struct Root {
+    /// The volume's `/dev/fuse`, which nobody serves yet.
+    pub fuse: OwnedFd,
+    /// What follows the machine's files, if those are shown.
+    pub machine: Option<Machine>,
+    pub guard: Guard,
+    /// The gate's Unix sockets, which do not listen yet.
+    pub sockets: Vec<OwnedFd>,
+}
+
+/// Builds a new root and moves into it.
+pub fn build(plan: &Plan) -> Result<Root> {
     let fuse = open_fuse()?;
     mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
         .context("this machine allows no mounts in a new namespace")?;
@@ -39,18 +52,65 @@ pub fn build(plan: &Plan) -> Result<(OwnedFd, Machine, Guard)> {
     let table = mounts::table().context("cannot read /proc/self/mountinfo")?;
     let mount_points = table.into_iter().map(|it| it.point).collect();
     // Mounted over `/`, it hides nothing: paths start below it until we move in.
-    let top = mounts::create("tmpfs", &[("mode", "755")], WRITABLE, Path::new("/"))
+    let stage = mounts::create("tmpfs", &[("mode", "755")], WRITABLE, Path::new("/"))
         .context("cannot mount a tmpfs; it needs Linux 6.6 or later")?
         .root;
+    let top = match &plan.image {
+        Some(image) => image.mount_in(Path::new(&path_of(&stage)), plan)?,
+        None => stage,
+    };
     let root = PathBuf::from(path_of(&top));
     let inside = |path: &str| root.join(&path[1..]);
-    OWN_FOLDERS.iter().try_for_each(|folder| fs::create_dir(inside(folder)))?;
+    let (mut machine, guard) = match plan.image {
+        Some(_) => (None, Guard::for_an_image()?),
+        None => show_machine(plan, &root, mount_points, &covered).map(|(it, guard)| (Some(it), guard))?,
+    };
+    let sockets = devices(&inside("/dev"), plan.image.as_ref()).context("cannot make its /dev")?;
+    for folder in scratch::FOLDERS {
+        let shown = match &mut machine {
+            Some(machine) => machine.show_as_scratch(Path::new(folder)),
+            None => mounts::create("tmpfs", &[], WRITABLE, &inside(folder)).map(drop).map_err(Into::into),
+        };
+        shown.with_context(|| format!("cannot show {folder}"))?;
+    }
 
+    let processes = mounts::create("proc", &[], WRITABLE, &inside("/proc"))
+        .context("cannot mount its /proc; a container must not mask parts of its own")?;
+    network::keep_closed_sockets(&inside("/proc")).context("cannot configure its network")?;
+    sys::restrict_mount(processes.root.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
+    if plan.has_volume {
+        mount_fuse(&fuse, &root.join(volume().strip_prefix("/")?))
+            .context("this machine refuses a FUSE mount")?;
+    }
+
+    sys::restrict_mount(top.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
+    process::fchdir(&top)?;
+    process::pivot_root(".", ".").context("cannot change to its root")?;
+    // The old root now lies on ours, with whatever was mounted on it. Only `..` leads to the topmost of those.
+    while mount_id(Path::new("/.."))? != mount_id(Path::new("/"))? {
+        mount::unmount(".", UnmountFlags::DETACH).context("cannot leave the machine's root")?;
+    }
+    Ok(Root { fuse: fuse.into(), machine, guard, sockets })
+}
+
+fn mount_id(path: &Path) -> io::Result<u64> {
+    Ok(statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID)?.stx_mnt_id)
+}
+
+/// Fills the empty folder `root` with all but the sandbox's own folders.
+fn show_machine(
+    plan: &Plan,
+    root: &Path,
+    mount_points: BTreeSet<PathBuf>,
+    covered: &BTreeSet<PathBuf>,
+) -> Result<(Machine, Guard)> {
+    let inside = |path: &str| root.join(&path[1..]);
+    OWN_FOLDERS.iter().try_for_each(|folder| fs::create_dir(inside(folder)))?;
     // The sandbox's `/dev` will cover this.
     let workshop = mounts::create("tmpfs", &[], WRITABLE, &inside("/dev"))?.root;
     let guard = Guard::probe(&inside("/dev")).context("cannot try Landlock")?;
     fs::create_dir(inside("/dev/empty"))?;
-    let mut machine = Machine::new(mount_points, &root, mounts::locate(&inside("/dev/empty"))?, &covered);
+    let mut machine = Machine::new(mount_points, root, mounts::locate(&inside("/dev/empty"))?, covered);
     for entry in fs::read_dir("/")? {
         let path = entry?.path();
         if !OWN_FOLDERS.iter().any(|own| path == Path::new(own)) {
@@ -59,28 +119,12 @@ pub fn build(plan: &Plan) -> Result<(OwnedFd, Machine, Guard)> {
     }
     plan.names.cover_files(&inside("/dev"), &inside("/etc")).context("cannot give it its names")?;
     sys::restrict_mount(workshop.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
-    devices(&inside("/dev")).context("cannot make its /dev")?;
-    for folder in scratch::FOLDERS {
-        machine.show_as_scratch(Path::new(folder)).with_context(|| format!("cannot show {folder}"))?;
-    }
-
-    let processes = mounts::create("proc", &[], WRITABLE, &inside("/proc"))
-        .context("cannot mount its /proc; a container must not mask parts of its own")?;
-    network::keep_closed_sockets(&inside("/proc")).context("cannot configure its network")?;
-    sys::restrict_mount(processes.root.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
     mounts::bind(Path::new("/sys"), READ_ONLY, &inside("/sys")).context("cannot show /sys")?;
-    if plan.has_volume {
-        mount_fuse(&fuse, &inside(VOLUME)).context("this machine refuses a FUSE mount")?;
-    }
-
-    sys::restrict_mount(top.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
-    process::fchdir(&top)?;
-    process::pivot_root(".", ".").context("cannot change to its root")?;
-    mount::unmount(".", UnmountFlags::DETACH)?;
-    Ok((fuse.into(), machine, guard))
+    Ok((machine, guard))
 }
 
-fn devices(dev: &Path) -> io::Result<()> {
+/// Gives the sockets that it makes for an image.
+fn devices(dev: &Path, image: Option<&Image>) -> io::Result<Vec<OwnedFd>> {
     let folder = mounts::create("tmpfs", &[("mode", "755")], WRITABLE, dev)?;
     for name in HARMLESS_DEVICES {
         fs::File::create(dev.join(name))?;
@@ -90,7 +134,8 @@ fn devices(dev: &Path) -> io::Result<()> {
     DEVICE_LINKS.iter().try_for_each(|(name, target)| symlink(target, dev.join(name)))?;
     ["pts", "shm"].iter().try_for_each(|name| fs::create_dir(dev.join(name)))?;
     mounts::create("devpts", &[("ptmxmode", "666")], DEVICES, &dev.join("pts"))?;
-    sys::restrict_mount(folder.root.as_fd(), READ_ONLY, false)
+    let sockets = image.map_or(Ok(Vec::new()), |it| it.bind_sockets(dev))?;
+    sys::restrict_mount(folder.root.as_fd(), READ_ONLY, false).map(|()| sockets)
 }
 
 pub fn mount_fuse(fuse: &fs::File, at: &Path) -> io::Result<()> {

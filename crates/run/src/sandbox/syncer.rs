@@ -4,7 +4,7 @@
 //! thread would wait for ever for the others to answer it. And the first process may open any file, whatever its mode.
 
 use super::channel::Channel;
-use super::{VOLUME, write_back};
+use super::{volume, write_back};
 use crate::sys;
 use parking_lot::Mutex;
 use rustix::fs::{self, Advice, Mode, OFlags};
@@ -17,7 +17,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::{ffi::OsStrExt, fs::MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
@@ -253,7 +253,7 @@ fn mark() -> io::Result<()> {
 }
 
 fn back_door() -> PathBuf {
-    Path::new(VOLUME).join(OsStr::from_bytes(BACK_DOOR))
+    volume().join(OsStr::from_bytes(BACK_DOOR))
 }
 
 pub(super) fn open(alias: u64, flags: OFlags) -> io::Result<Option<OwnedFd>> {

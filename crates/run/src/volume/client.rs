@@ -97,6 +97,10 @@ impl<Change: Default, Fetch> Client<Change, Fetch> {
         self.connection.as_ref().is_some_and(|connection| connection.sent.change >= number)
     }
 
+    pub fn has_anchored(&self, number: u64) -> bool {
+        self.anchored >= number
+    }
+
     pub fn barriers_made(&self) -> u64 {
         self.barriers_made
     }

@@ -1,58 +1,37 @@
-//! Connections to a tenant's owner, through any host that answers.
+//! Connections to a tenant's owner: through any host that answers, and then straight if that can be done at once.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::StreamExt;
-use keelbox_machine::{
-    Machine, Stream,
-    level::{Level, Mismatch},
-};
-use keelbox_volume::protocol::{self, MAX_FRAME_BYTES, READ_ONLY, Reply, Request};
+use keelbox_machine::{Machine, Stream, level::Level};
+use keelbox_resp::{Bearings, Doorway};
+use keelbox_volume::protocol::{self, MAX_FRAME_BYTES, Reply, Request};
 use parking_lot::Mutex;
-use rustls::{
-    ClientConfig, RootCertStore,
-    pki_types::{CertificateDer, ServerName, pem::PemObject},
-};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf},
+    io::{AsyncWriteExt, ReadHalf, WriteHalf},
     time::{Instant, sleep, timeout},
 };
-use tokio_rustls::TlsConnector;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use super::{Login, Lost};
+pub use crate::caller::End;
+use crate::{
+    caller::{Admission, Caller},
+    search::{Found, Search},
+};
 
 /// How long a host may be silent before the next is tried. It doubles when no host has answered within it.
 const LEAST_PATIENCE: Duration = Duration::from_secs(3);
 const MOST_PATIENCE: Duration = Duration::from_secs(60);
 /// A handshake needs no owner, so it gets only this part of that. A dead address then costs less than a request can wait.
 const HANDSHAKES_PER_PATIENCE: u32 = 3;
+/// The owner's own address has the first of these to take a connection, and twice the last handshake. If it fails, it is left
+/// alone for the second.
+const STRAIGHT_PATIENCE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(60));
 const LEAST_PAUSE: Duration = Duration::from_millis(10);
 const MOST_PAUSE: Duration = Duration::from_millis(250);
 /// How long the fleet is tried by a command that has not reached it yet. A failover takes less.
-const FIRST_CONTACT_LIMIT: Duration = Duration::from_secs(15);
-/// TLS would otherwise read the socket once for each record of 16 KiB.
-const RECEIVE_BYTES: usize = 256 << 10;
-const MAX_LINE_BYTES: usize = 16 << 10;
-const WRONG_SECRET: &str = "the secret is wrong or has been replaced, or there is no such tenant";
-
-/// Why a connection ended.
-pub enum End {
-    Retry(String),
-    Silent,
-    /// The host did not prove that it is one of the fleet's.
-    Untrusted(String),
-    Lost(Lost),
-}
-
-impl From<io::Error> for End {
-    fn from(error: io::Error) -> Self {
-        match error.get_ref().and_then(|inner| inner.downcast_ref()) {
-            Some(rustls::Error::InvalidCertificate(_)) => Self::Untrusted(error.to_string()),
-            _ => Self::Retry(error.to_string()),
-        }
-    }
-}
+pub const FIRST_CONTACT_LIMIT: Duration = Duration::from_secs(15);
 
 pub struct Connection {
     pub replies: Replies,
@@ -86,8 +65,14 @@ pub struct Dialer {
     pub trouble: Arc<Mutex<Option<String>>>,
     /// Known from the first login on.
     pub is_read_only: Option<bool>,
-    login: Login,
-    tls: TlsConnector,
+    pub goes_straight: bool,
+    pub search: Arc<Search>,
+    /// What the owner has said on the last connection, if it was asked.
+    pub owner: Option<Bearings>,
+    /// The next connection, if it has been found beside the last.
+    pub found: Option<Found>,
+    /// The last owner's address that has led nowhere, and until when that is believed.
+    dead_end: Option<(Doorway, Instant)>,
     /// Attempts that have failed. It picks the address.
     failures: usize,
     /// How many network addresses each of the login's had when it was last tried.
@@ -99,27 +84,16 @@ pub struct Dialer {
 
 impl Dialer {
     pub fn new(machine: Machine, login: Login) -> Result<Self, Lost> {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&login.ca).flatten());
-        if roots.is_empty() {
-            return Err(Lost("the certificate authority's file has no certificate in PEM".into()));
-        }
-        if login.addresses.is_empty() {
-            return Err(Lost("no address was given".into()));
-        }
-        let config =
-            ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-                .with_protocol_versions(&[&rustls::version::TLS13])
-                .expect("the provider has TLS 1.3")
-                .with_root_certificates(roots)
-                .with_no_client_auth();
         Ok(Self {
-            machine,
+            machine: machine.clone(),
             trouble: Arc::default(),
             widths: vec![1; login.addresses.len()],
             is_read_only: None,
-            login,
-            tls: Arc::new(config).into(),
+            goes_straight: false,
+            search: Arc::new(Search::new(Caller::new(machine, login)?)),
+            owner: None,
+            found: None,
+            dead_end: None,
             failures: 0,
             has_connected: false,
             silences: 0,
@@ -143,15 +117,11 @@ impl Dialer {
     pub fn note_end(&mut self, end: End) -> Result<String, Lost> {
         // A host that has worked until now, and ends a connection, is more likely to be well than the next is.
         let stays = matches!(end, End::Retry(_)) && self.has_connected && self.trouble.lock().is_none();
-        let why = match end {
-            End::Lost(lost) => return Err(lost),
-            End::Retry(why) | End::Untrusted(why) => why,
-            End::Silent => {
-                self.silences += 1;
-                "no answer in time".into()
-            }
-        };
-        let why = format!("{}: {why}", self.address());
+        if let End::Lost(lost) | End::Denied(_, lost) = end {
+            return Err(lost);
+        }
+        self.silences += usize::from(matches!(end, End::Silent));
+        let why = format!("{}: {}", self.address(), end.why());
         *self.trouble.lock() = Some(why.clone());
         self.failures += usize::from(!stays);
         Ok(why)
@@ -202,79 +172,56 @@ impl Dialer {
     }
 
     fn address(&self) -> &str {
-        &self.login.addresses[self.failures % self.login.addresses.len()]
+        &self.search.caller.login.addresses[self.failures % self.widths.len()]
     }
 
-    /// The file is read only once the secret has ended, so one that is being written does no harm.
-    async fn authenticate(&mut self, stream: &mut Stream) -> Result<(), End> {
-        let Login { tenant, secret, secret_file, .. } = &mut self.login;
-        match (command(stream, &["AUTH", tenant, secret]).await, secret_file) {
-            (Err(End::Lost(Lost(why))), Some(file)) if why == WRONG_SECRET => {
-                *secret = file.read_again().map_err(|error| End::Lost(Lost(format!("{why}; {error:#}"))))?;
-                command(stream, &["AUTH", tenant, secret]).await.map(drop)
-            }
-            (outcome, _) => outcome.map(drop),
+    /// Logs in at the address whose turn it is. Also says how long its handshake took.
+    async fn call(&mut self) -> Result<(Stream, Admission, Duration), End> {
+        let (address, caller) = (&self.address().to_owned(), &self.search.caller);
+        // The hosts of one name take turns.
+        let hosts = caller.hosts(address).await?;
+        let (turn, index) = (self.failures / self.widths.len(), self.failures % self.widths.len());
+        self.widths[index] = hosts.len();
+        let (began, handshake) = (Instant::now(), caller.greet(address, &hosts[turn % hosts.len()]));
+        let patience = self.patience()
+            / if self.round() > 1 && self.has_connected { HANDSHAKES_PER_PATIENCE } else { 1 };
+        let mut stream = timeout(patience, handshake).await.map_err(|_| End::Silent)??;
+        let took = began.elapsed();
+        let admission = caller.log_in(&mut stream).await?;
+        let asks = self.goes_straight && admission.level >= Level::NINE;
+        self.owner = if asks { Some(Bearings::ask(&mut stream).await?) } else { None };
+        Ok((stream, admission, took))
+    }
+
+    /// A connection that needs no relay, if the last does.
+    async fn shorten(&mut self, handshake: Duration) -> Option<Found> {
+        let doorway = self.owner.clone().filter(|owner| owner.is_relayed)?.doorway?;
+        if self.dead_end.as_ref().is_some_and(|(known, until)| *known == doorway && Instant::now() < *until) {
+            return None;
         }
+        let found = self.search.straight(&doorway, STRAIGHT_PATIENCE.0 + 2 * handshake).await;
+        self.dead_end = found.is_none().then(|| (doorway, Instant::now() + STRAIGHT_PATIENCE.1));
+        found
     }
 
     async fn log_in(&mut self) -> Result<Connection, End> {
-        let address = &self.address().to_owned();
-        let host = address.rsplit_once(':').map(|(host, _)| host.trim_matches(['[', ']']).to_owned());
-        let name = host.and_then(|host| ServerName::try_from(host).ok());
-        let name =
-            name.ok_or_else(|| End::Lost(Lost(format!("the address {address:?} is not HOST:PORT"))))?;
-        // A name may stand for several hosts. They take turns, in an order that the resolver cannot shuffle.
-        let mut hosts = self.machine.net.resolve(address).await?;
-        hosts.sort_unstable();
-        let (turn, index) = (self.failures / self.widths.len(), self.failures % self.widths.len());
-        self.widths[index] = hosts.len().max(1);
-        let host = hosts.get(turn % self.widths[index]).unwrap_or(address);
-        let handshake = async {
-            let socket = BufReader::with_capacity(RECEIVE_BYTES, self.machine.net.connect(host).await?);
-            self.tls.connect(name, socket).await
+        let (mut stream, mut admission, handshake) = match self.found.take() {
+            Some(found) => {
+                self.owner = Some(found.owner);
+                (found.stream, found.admission, found.dialled.elapsed().min(STRAIGHT_PATIENCE.0))
+            }
+            None => self.call().await?,
         };
-        let patience = self.patience()
-            / if self.round() > 1 && self.has_connected { HANDSHAKES_PER_PATIENCE } else { 1 };
-        let mut stream: Stream = Box::new(timeout(patience, handshake).await.map_err(|_| End::Silent)??);
-        self.authenticate(&mut stream).await?;
-        let (levels, own) = (&self.machine.levels, self.machine.levels.standing());
-        let said = command(&mut stream, &["KEELBOX.VOLUMES", &own.newest.to_string()]).await?;
-        let is_read_only = said.ends_with(READ_ONLY);
+        if let Some(found) = self.shorten(handshake).await {
+            (stream, admission, self.owner) = (found.stream, found.admission, Some(found.owner));
+        }
+        let is_read_only = admission.is_read_only;
         if *self.is_read_only.get_or_insert(is_read_only) != is_read_only {
             return Err(End::Lost(Lost("of the old secret and the new one, only one is read-only".into())));
         }
-        let said = said.trim_end_matches(READ_ONLY);
-        let fleet = Level(said.parse().map_err(|_| End::Retry("the host does not say its level".into()))?);
-        // A host that has just started may not have heard of the last upgrade.
-        if fleet < own.oldest {
-            return Err(End::Retry(Mismatch::Unfinished { fleet, needed: own.oldest }.to_string()));
-        }
-        levels.hear_at_least(fleet.min(own.newest));
         let (replies, requests) = tokio::io::split(stream);
         let replies =
             Replies(LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_read(replies));
         Ok(Connection { replies, requests })
-    }
-}
-
-/// Runs a command of the Redis protocol whose reply is one line, and returns what follows its `OK`.
-async fn command(stream: &mut Stream, words: &[&str]) -> Result<String, End> {
-    let request: String = words.iter().map(|word| format!("${}\r\n{word}\r\n", word.len())).collect();
-    stream.write_all(format!("*{}\r\n{request}", words.len()).as_bytes()).await?;
-    stream.flush().await?;
-    let mut line = Vec::new();
-    while !line.ends_with(b"\r\n") && line.len() < MAX_LINE_BYTES {
-        line.push(stream.read_u8().await?);
-    }
-    let line = String::from_utf8_lossy(&line).replacen("-LOADING ", "-", 1);
-    let lost = |why: String| Err(End::Lost(Lost(why)));
-    match line.trim_end().split_once(' ').unwrap_or((line.trim_end(), "")) {
-        ("+OK", rest) => Ok(rest.into()),
-        ("-WRONGPASS", _) => lost(WRONG_SECRET.into()),
-        ("-SUSPENDED", why) => lost(why.into()),
-        ("-REFUSED", why) => lost(format!("the tenant is refused: {why}")),
-        ("-ERR", why) => lost(format!("the host does not serve this version of volumes: {why}")),
-        ("-TRYAGAIN" | "-FENCED" | "-UNKNOWN", why) => Err(End::Retry(why.into())),
-        _ => Err(End::Retry("this is not a `records` port".into())),
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     convert::Infallible,
+    future::pending,
     pin::pin,
     sync::{
         Arc,
@@ -12,6 +13,7 @@ use std::{
 
 use futures::{FutureExt, poll};
 use keelbox_machine::{Machine, Stream, level::Level};
+use keelbox_resp::Bearings;
 use keelbox_volume::{
     holder::SessionId,
     lane::Piece,
@@ -28,12 +30,15 @@ use super::{
     client::{Diverged, Outgoing},
     dial::{Connection, Dialer, End, Replies},
 };
+use crate::search::{Found, Search};
 
 /// Changes that nothing waits for are sent this often. Longer would coalesce more, but they must be anchored
 /// within a second.
 const TICK: Duration = Duration::from_millis(250);
 /// An idle link asks this often whether the session stands, so that an idle program is ended too.
 const HEARTBEAT_TICKS: u32 = 4;
+/// After so many ticks with no answer, a mirror may be taking over.
+const DOUBTFUL_TICKS: u32 = 2;
 /// A large frame is written in pieces, so that a slow link is seen to make progress.
 const PIECE_BYTES: usize = 256 << 10;
 
@@ -62,6 +67,7 @@ impl Link {
         mut dialer: Dialer,
         terms: Terms,
     ) -> Result<(Self, Connection), Lost> {
+        dialer.goes_straight = !terms.is_indirect;
         if terms.succeeds.is_some() {
             dialer.never_give_up();
         }
@@ -98,6 +104,10 @@ impl Link {
             tried.lock().push(session);
             Request::Open { name: name.into(), session, replaces }
         };
+        if self.terms.must_exist {
+            // Only an attempt that replaces no session can make a volume. This one learns of the true session.
+            self.replaces.get_or_insert_with(|| SessionId(self.dialer.machine.random()));
+        }
         loop {
             let replaces = self.replaces;
             let (mut connection, mut reply) = self.dialer.connect(|machine| open(machine, replaces)).await?;
@@ -115,6 +125,11 @@ impl Link {
                 }
                 if self.terms.succeeds.is_some() && !current.is_some_and(|it| tried.lock().contains(&it)) {
                     return Err(if current.is_some() { Failure::TakenOver } else { Failure::Deleted }.into());
+                }
+                if self.terms.must_exist && current.is_none() {
+                    return Err(Lost(
+                        "there is no such volume; `keelbox volume list` names the tenant's".into(),
+                    ));
                 }
                 self.has_evicted_a_run |=
                     is_connected && current.is_some_and(|it| !tried.lock().contains(&it));
@@ -141,7 +156,7 @@ impl Link {
         self.connect().await
     }
 
-    async fn ask(&self, connection: &mut Connection, request: &Request) -> Result<Reply, End> {
+    async fn ask(&mut self, connection: &mut Connection, request: &Request) -> Result<Reply, End> {
         timeout(self.dialer.patience(), connection.ask(request)).await.unwrap_or(Err(End::Silent))
     }
 
@@ -221,6 +236,7 @@ impl Link {
         let mut state = self.shared.state.lock();
         let batches = state.store.client.connected(applied)?;
         state.store.handle_anchored(&batches, room);
+        state.store.bytes_per_second = None;
         state.store.offers_rewrites = self.dialer.machine.levels.allow(Level::NINE);
         self.shared.note_room(&mut state);
         Ok(())
@@ -228,17 +244,28 @@ impl Link {
 
     async fn converse(&mut self, Connection { replies, requests }: Connection) -> End {
         let (shared, silent_ticks) = (&*self.shared, AtomicU32::new(0));
+        let (search, owner) = (self.dialer.search.clone(), self.dialer.owner.clone());
+        let trouble = self.dialer.trouble.clone();
         let Err(end) = tokio::select! {
             biased;
-            end = receive(shared, replies, &silent_ticks) => end,
+            end = receive(shared, replies, &silent_ticks, &trouble) => end,
             end = send(shared, requests, &silent_ticks) => end,
             end = watch(shared, &mut self.dialer, &silent_ticks) => end,
+            found = scout(&search, owner, &silent_ticks) => {
+                self.dialer.found = Some(found);
+                Err(End::Retry("another host has taken the tenant over".into()))
+            }
         };
         end
     }
 }
 
-async fn receive(shared: &Shared, mut replies: Replies, silent_ticks: &AtomicU32) -> Result<Infallible, End> {
+async fn receive(
+    shared: &Shared,
+    mut replies: Replies,
+    silent_ticks: &AtomicU32,
+    trouble: &Mutex<Option<String>>,
+) -> Result<Infallible, End> {
     loop {
         let reply = replies.next().await?;
         silent_ticks.store(0, Relaxed);
@@ -252,13 +279,15 @@ async fn receive(shared: &Shared, mut replies: Replies, silent_ticks: &AtomicU32
                 state.pass_barriers();
                 let State { exchange, store, .. } = &mut *state;
                 exchange.seek_cover(&mut store.client);
-                if store.client.barriers_made() > barriers {
+                if store.client.barriers_made() > barriers || store.bytes_per_second.is_some() {
                     shared.has_news.notify_one();
                 }
                 // Before the batches are freed.
                 drop(state);
                 shared.has_answered.notify_waiters();
             }
+            (_, Reply::Slowed) => *trouble.lock() = Some("the tenant is over its limits".into()),
+            (_, Reply::Limited(limit)) => state.store.bytes_per_second = limit,
             (_, Reply::Fetched { id, fetched }) => state.store.handle_fetched(id, fetched)?,
             (_, early) => {
                 let is_from_peer = matches!(early, Reply::Packet { .. });
@@ -303,6 +332,10 @@ async fn send(
 fn next_request(shared: &Shared) -> Option<Request> {
     let mut state = shared.state.lock();
     let State { exchange, store, .. } = &mut *state;
+    // Here a request that times out can still be taken back, and refused. Nothing may pass it.
+    if store.is_slowed() && exchange.would_queue(&store.client) {
+        return None;
+    }
     if let Some(request) = exchange.poll_send(&store.client) {
         return Some(request);
     }
@@ -316,6 +349,30 @@ fn next_request(shared: &Shared) -> Option<Request> {
     // It copies bytes, so the lock is not held.
     drop(state);
     Some(Request::Change { number, change: batch.into_change() })
+}
+
+/// Returns a connection to the successor of an `owner` that has fallen silent. A relay would notice that by itself.
+async fn scout(search: &Search, owner: Option<Bearings>, silent_ticks: &AtomicU32) -> Found {
+    let Some(owner) = owner.filter(|owner| !owner.is_relayed) else { return pending().await };
+    let until_silent = async |is_silent: bool| {
+        while (silent_ticks.load(Relaxed) >= DOUBTFUL_TICKS) != is_silent {
+            sleep(TICK / 2).await;
+        }
+    };
+    loop {
+        until_silent(true).await;
+        tokio::select! {
+            biased;
+            () = until_silent(false) => {}
+            Ok(found) = search.by_any_host(|_, _| Ok::<_, Infallible>(())) => {
+                if found.owner.process != owner.process {
+                    return found;
+                }
+                drop(found);
+                sleep(TICK * DOUBTFUL_TICKS).await;
+            }
+        }
+    }
 }
 
 /// Seals and asks on a timer, and gives up on an owner that is silent. It counts ticks, so that a pause of this

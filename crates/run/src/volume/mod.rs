@@ -41,6 +41,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
+pub(crate) use self::dial::FIRST_CONTACT_LIMIT;
 pub use self::{
     catalog::{delete, delete_on, list},
     early::PeerLane,
@@ -80,6 +81,8 @@ pub struct Login {
 /// What a run asks of its tenant.
 #[derive(Clone, Default)]
 pub struct Terms {
+    /// It dials only the given addresses, and never the owner's own.
+    pub is_indirect: bool,
     /// A run with none can only speak early, and to the outside.
     pub volume: Option<String>,
     /// Whether it has lanes to the records or to other runs.
@@ -90,6 +93,8 @@ pub struct Terms {
     pub served: BTreeSet<u16>,
     /// It takes the volume only from this session.
     pub succeeds: Option<SessionId>,
+    /// It makes no volume.
+    pub must_exist: bool,
 }
 
 /// Why a volume could not be opened, or is gone for good. The text is for the user.

@@ -7,9 +7,10 @@ use hyper::{
     http::{request::Parts, uri::Authority},
 };
 use keelbox_seal::Certificates;
-use s3s::path::check_bucket_name;
 
 use crate::error::{Result, refuse};
+
+use crate::names::is_bucket_name;
 
 const MAX_BUCKET_BYTES: usize = 63;
 
@@ -40,7 +41,7 @@ impl Address {
         if !is_covered
             && !self.is_relayed
             && let Some((bucket, own)) =
-                splits.find(|(bucket, own)| check_bucket_name(bucket) && certificates.cover(own))
+                splits.find(|(bucket, own)| is_bucket_name(bucket) && certificates.cover(own))
         {
             refuse!(
                 InvalidRequest,

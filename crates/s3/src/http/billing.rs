@@ -15,10 +15,12 @@ use hyper::{body::Body as _, header::HeaderValue};
 use keelbox_chain::TenantId;
 use keelbox_enclave::{Enclave, Meter, Traffic};
 use parking_lot::Mutex;
-use s3s::Body;
 use tokio::io::AsyncWrite;
 
-use crate::{error::header_value, reply::Response};
+use crate::{
+    error::header_value,
+    reply::{Body, Response},
+};
 
 /// Names the tenant that pays for an answer's body. It reaches a relay, and never the client.
 const PAYER: &str = "x-keelbox-payer";

@@ -38,6 +38,7 @@ pub struct Progress {
     was_asked_for: AtomicBool,
     has_ended: AtomicBool,
     was_refused: AtomicBool,
+    awaits_client: AtomicBool,
     received_bytes: AtomicU64,
 }
 
@@ -56,6 +57,11 @@ impl Progress {
         self.was_refused.load(Ordering::Relaxed)
     }
 
+    /// Its reader has asked for more, and has yet to get that.
+    pub fn awaits_client(&self) -> bool {
+        self.awaits_client.load(Ordering::Relaxed)
+    }
+
     pub fn received_bytes(&self) -> u64 {
         self.received_bytes.load(Ordering::Relaxed)
     }
@@ -71,7 +77,6 @@ pub struct RequestBody {
     age: Option<Age>,
     progress: Arc<Progress>,
     deadline: Option<Pin<Box<Sleep>>>,
-    is_waiting: bool,
     drain: Duration,
 }
 
@@ -92,7 +97,6 @@ impl RequestBody {
             expects_continue,
             age,
             deadline: None,
-            is_waiting: false,
             drain: DRAIN,
         }
     }
@@ -141,7 +145,7 @@ impl RequestBody {
 
     fn poll_silence(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let deadline = self.deadline.get_or_insert_with(|| Box::pin(sleep(SILENCE)));
-        if !std::mem::replace(&mut self.is_waiting, true) {
+        if !self.progress.awaits_client.swap(true, Ordering::Relaxed) {
             deadline.as_mut().reset(Instant::now() + SILENCE);
         }
         deadline.as_mut().poll(context)
@@ -167,7 +171,7 @@ impl Body for RequestBody {
                 Some(Err(io::Error::new(io::ErrorKind::TimedOut, "the client stopped sending")))
             }
         };
-        this.is_waiting = false;
+        this.progress.awaits_client.store(false, Ordering::Relaxed);
         if frame.is_none() || this.is_end_stream() {
             this.age.iter().for_each(Age::note_last_byte);
         }

@@ -14,8 +14,9 @@ use hyper::{
 use keelbox_enclave::{Session, files::FileTxn};
 
 use crate::{
+    code::s3_error,
     cors::{self, CorsRule, Wish},
-    error::{Failure, Result, custom, refuse},
+    error::{Failure, Result, refuse},
     reply::{self, Response},
     request::Request,
 };
@@ -102,8 +103,9 @@ impl Visit {
 }
 
 fn forbidden(id: &str) -> Response {
-    let message = "no CORS rule of the bucket allows this origin, method and headers".into();
-    with_grant(reply::of_error(custom("AccessForbidden", StatusCode::FORBIDDEN, message), id), None)
+    let error =
+        s3_error!(AccessForbidden, "no CORS rule of the bucket allows this origin, method and headers");
+    with_grant(reply::of_error(error, id), None)
 }
 
 fn with_grant(mut response: Response, granted: Option<HeaderMap>) -> Response {

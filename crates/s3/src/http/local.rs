@@ -6,12 +6,16 @@ use std::{
     time::Duration,
 };
 
-use hyper::header::{DATE, HeaderMap, HeaderValue, LAST_MODIFIED};
-use keelbox_enclave::{Error, FREE_BYTES, LedgerTime, Relayer, Session, Traffic};
+use hyper::{
+    body::Body as _,
+    header::{DATE, HeaderMap, HeaderValue, LAST_MODIFIED},
+};
+use keelbox_enclave::{Error, FREE_BYTES, HOLD, LedgerTime, Relayer, Session, Traffic};
 
 use super::{
     BUFFER_BYTES, Connection, Kept, RequestBody, Seat,
     billing::name_payer,
+    paced::Paced,
     relay::{AUTHENTIC, ENDED},
 };
 use crate::{
@@ -23,7 +27,7 @@ use crate::{
     ops,
     payload::Decoder,
     receive::Payload,
-    reply::{self, Response},
+    reply::{self, Body, Response},
     request::Request,
     signature::{Claim, Verified},
 };
@@ -42,6 +46,7 @@ pub(super) async fn answer(
         let (session, verified) = claim.admit(&request, &stranger)?;
         // Whoever finds an expired URL must not take the tenant's connections with it.
         verified.validity.check_not_over(session.time())?;
+        session.take_place()?;
         if kept.seat.is_none() {
             kept.payer.admit_soon(session.share(), BUFFER_BYTES).await?;
         }
@@ -87,6 +92,10 @@ pub(super) async fn answer(
     let mut response = reply.into_response(id);
     if let Err(crowded) = charge(&session, &mut response, request.method.is_safe()) {
         response = reply::of_error(crowded.into(), id);
+    }
+    // An error does not wait, since it may be that of a limit.
+    if session.pace().has_rates() && response.status().is_success() && !response.body().is_end_stream() {
+        response = response.map(|body| Body::http_body(Paced::new(body, session.pace().clone())));
     }
     if request.method != hyper::Method::HEAD {
         name_payer(&mut response, session.billed_to());
@@ -138,6 +147,7 @@ async fn run(
     mut body: RequestBody,
 ) -> Result<(Reply, Operation)> {
     body.drain_however_slow();
+    call.session.pace().admit(HOLD).await.map_err(Error::from)?;
     body.require_awaited()?;
     let (session, operation) = (&call.session, Operation::of(request)?);
     if session.is_read_only() && !request.method.is_safe() {

@@ -7,11 +7,14 @@ mod backlog;
 mod billing;
 mod body;
 mod browser;
+mod counting;
 mod ending;
 mod link;
 mod local;
+mod paced;
 mod parting;
 mod relay;
+mod signs;
 #[cfg(test)]
 mod tests;
 
@@ -33,10 +36,10 @@ use hyper::{
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keelbox_chain::{Owner, TenantName};
-use keelbox_enclave::{Charge, Client, Enclave, Error, Protocol, Relayer, Route, Share};
+use keelbox_enclave::{Charge, Client, Enclave, Error, Front, Protocol, Relayer, Route, Share};
 use keelbox_machine::Stream;
 use keelbox_seal::Certificates;
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::Instant};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_util::{io::InspectWriter, task::task_tracker::TaskTrackerToken};
 
@@ -47,6 +50,7 @@ use self::{
     ending::{Ending, Seat},
     parting::Parting,
     relay::{Forwarded, MOVED, Relay},
+    signs::{Signed, Signs},
 };
 pub use self::{body::RequestBody, browser::Visit};
 use crate::{
@@ -82,6 +86,7 @@ struct Connection {
     arrival: Arrival,
     parting: Parting,
     bill: Bill,
+    signs: Signs,
     /// Its last request was answered with no word to continue. A client that tires of waiting for that sends its body anyway.
     may_get_body: AtomicBool,
 }
@@ -95,6 +100,8 @@ struct Kept {
     owner: Option<Owner>,
     /// The tenant whose owner may be about to run the present request, if that is a write.
     in_doubt: Option<TenantName>,
+    /// The tenant that the present request names.
+    named: Option<TenantName>,
     /// Of the present request.
     cutoff: Cutoff,
     /// Kept only after an authentic request. So idle connections count toward their tenant's limit, and strangers'
@@ -143,11 +150,12 @@ pub async fn serve(
     certificates: Option<Arc<Certificates>>,
 ) {
     let (is_relayed, began) = (client.is_relayed(), client.began());
+    let _connected = (!is_relayed).then(|| enclave.env().fronts.connect(Front::Files));
     let (stream, arrival) = Dated::new(stream, enclave.env().pulse().vigil(began), began);
     let (input, output) = tokio::io::split(stream);
     let parting = Parting::new(input, arrival.clone(), is_relayed);
-    let bill = Bill::default();
-    let output = InspectWriter::new(output, {
+    let (bill, signs) = (Bill::default(), Signs::default());
+    let output = InspectWriter::new(Signed::new(output, signs.clone()), {
         let parting = parting.clone();
         move |_: &[u8]| parting.note_output()
     });
@@ -158,6 +166,7 @@ pub async fn serve(
         relay: None,
         owner: None,
         in_doubt: None,
+        named: None,
         cutoff: Cutoff::default(),
         seat: None,
     };
@@ -170,6 +179,7 @@ pub async fn serve(
         arrival,
         parting,
         bill,
+        signs,
         may_get_body: AtomicBool::new(false),
     });
     // Boxed, so that an idle connection holds none of a request's state.
@@ -235,7 +245,7 @@ impl Connection {
         self: Arc<Self>,
         request: hyper::Request<Incoming>,
     ) -> std::result::Result<Response, Infallible> {
-        let is_get = request.method() == hyper::Method::GET;
+        let (began, is_get) = (Instant::now(), request.method() == hyper::Method::GET);
         let is_read = request.method().is_safe();
         let awaited = is_read.then(|| self.enclave.env().relayed_clients.token());
         *self.download.lock() = awaited;
@@ -248,7 +258,9 @@ impl Connection {
                 .map_or_else(|| self.arrival.of_write(&self.enclave, &self.parting), Age::Relayed)
         });
         let request = request.map(|body| RequestBody::new(body, expects_continue, age));
-        let progress = request.body().progress();
+        let (progress, len) = (request.body().progress(), request.body().size_hint().exact().unwrap_or(0));
+        let needs_signs =
+            self.relayer.is_none() && signs::are_understood(&request) && !request.body().is_end_stream();
         let id = hex::encode_upper(self.enclave.machine().random::<8>());
         let kept = &mut *self.kept.lock().await;
         kept.payer.client.allow_shedding(is_read);
@@ -264,6 +276,7 @@ impl Connection {
             biased;
             () = given_up => Err(has_left()),
             outcome = self.follow(request, &id, kept) => outcome,
+            never = self.signs.give(&progress, len), if needs_signs => match never {},
         };
         if let Some(name) = kept.in_doubt.take() {
             self.enclave.outlast(&name, kept.owner.as_ref().expect("a relay has an owner")).await;
@@ -276,7 +289,17 @@ impl Connection {
             }
             response
         });
-        if kept.seat.is_none() && kept.relay.is_none() {
+        let (named, is_signed) = (kept.named.take(), kept.seat.is_some() || kept.relay.is_some());
+        if self.relayer.is_none() {
+            counting::count(
+                &self.enclave.env().fronts,
+                &response,
+                began.elapsed(),
+                named.as_ref(),
+                is_signed,
+            );
+        }
+        if !is_signed {
             kept.payer.lapse();
             if response.status() != hyper::StatusCode::SERVICE_UNAVAILABLE && !response.status().is_success()
             {
@@ -346,6 +369,7 @@ impl Connection {
             return Ok(Forwarded::Answered(visit.expect("it is a preflight").pass(id)));
         };
         let name: TenantName = access_key.parse().map_err(|_| Error::NoSuchTenant)?;
+        kept.named = Some(name.clone());
         let seat = kept
             .seat
             .take()
@@ -354,6 +378,9 @@ impl Connection {
             Some(relay) => relay,
             None => match self.enclave.route_past(&name, Protocol::Files, former, None).await {
                 Ok(Route::Local(tenant)) => {
+                    let _upload =
+                        if head.method.is_safe() { None } else { Some(tenant.begin_upload().await) };
+                    let seat = seat.filter(|_| head.method.is_safe() || tenant.generation().is_some());
                     let session = match &seat {
                         Some(seat) => Ok(seat.session.as_stranger()),
                         None => tenant.stranger().await,
@@ -432,6 +459,6 @@ fn send_back(id: &str) -> Forwarded {
     Forwarded::Answered(response)
 }
 
-fn has_moved() -> s3s::S3Error {
+fn has_moved() -> crate::code::S3Error {
     unavailable("TRYAGAIN", "the tenant has just moved to another host")
 }

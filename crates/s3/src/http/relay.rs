@@ -13,7 +13,6 @@ use hyper_util::rt::TokioIo;
 use keelbox_chain::TenantName;
 use keelbox_enclave::Share;
 use keelbox_machine::Stream;
-use s3s::Body;
 use tokio::sync::oneshot;
 
 use super::{
@@ -24,7 +23,7 @@ use super::{
 use crate::{
     cutoff::Cutoff,
     error::{Result, unavailable},
-    reply::Response,
+    reply::{Body, Response},
 };
 
 /// The owner's word to the relay that the request had the tenant's signature. The client never sees it.
@@ -55,7 +54,7 @@ pub enum Forwarded {
     /// The request as it came. It has had no effect.
     Moved(Box<Request<RequestBody>>),
     /// The link broke under a write, which the tenant's owner may still be about to run.
-    InDoubt(s3s::S3Error),
+    InDoubt(crate::code::S3Error),
 }
 
 impl Relay {

@@ -2,22 +2,20 @@
 
 use hyper::header::{HeaderValue, LOCATION};
 use keelbox_enclave::files::{Content, FileError, FileTxn, Labels};
-use s3s::{
-    dto::*,
-    xml::{DeResult, Deserialize, Deserializer},
-};
 
 use super::{multipart::remove_upload, owner};
 use crate::{
     call::{Call, Reply},
     checksum::Claims,
     document,
+    elements::{Element, Root, Unfit},
     error::{Result, header_value, refuse},
     names,
     object::{Object, require_bucket},
     receive::Payload,
     reply::{self, Response},
     request::Request,
+    xml::Value,
 };
 
 /// A transaction stops aborting a deleted bucket's uploads once it has removed this many files.
@@ -25,24 +23,20 @@ const STEP_FILES: usize = 1000;
 /// A bucket's configuration has a few children.
 const MAX_SETTINGS: usize = 8;
 
-/// What a bucket's configuration asks for beside a region, which changes nothing. `s3s` would skip what it does not know.
-struct Settings(Vec<String>);
+/// What a bucket's configuration asks for beside a region, which changes nothing.
+pub struct Settings(Vec<String>);
 
-impl<'xml> Deserialize<'xml> for Settings {
-    fn deserialize(deserializer: &mut Deserializer<'xml>) -> DeResult<Self> {
+impl Root for Settings {
+    const NAME: &str = "CreateBucketConfiguration";
+
+    fn read(root: &mut Element) -> std::result::Result<Self, Unfit> {
         let mut names = Vec::new();
-        deserializer.named_element("CreateBucketConfiguration", |root| {
-            root.for_each_element(|child, name| {
-                names.extend((name != b"LocationConstraint").then(|| String::from_utf8_lossy(name).into()));
-                skip(child)
-            })
+        root.children(|child, name| {
+            names.extend((name != b"LocationConstraint").then(|| String::from_utf8_lossy(name).into()));
+            child.skip()
         })?;
         Ok(Self(names))
     }
-}
-
-fn skip(element: &mut Deserializer) -> DeResult {
-    element.for_each_element(|child, _| skip(child))
 }
 
 pub async fn create_bucket(call: &Call, request: &Request, body: Payload) -> Result<Reply> {
@@ -118,22 +112,27 @@ pub async fn head_bucket(call: &Call, request: &Request) -> Result<Reply> {
 }
 
 pub async fn get_bucket_location(call: &Call, request: &Request) -> Result<Reply> {
-    if_exists(call, request, reply::xml(&GetBucketLocationOutput::default())).await
+    if_exists(call, request, reply::xml("LocationConstraint", |_| ())).await
 }
 
 /// The empty answer says that versioning has never been on.
 pub async fn get_bucket_versioning(call: &Call, request: &Request) -> Result<Reply> {
-    if_exists(call, request, reply::xml(&GetBucketVersioningOutput::default())).await
+    if_exists(call, request, reply::xml("VersioningConfiguration", |_| ())).await
 }
 
 /// Every bucket and object is private.
 pub async fn get_acl(call: &Call, request: &Request) -> Result<Reply> {
-    let Owner { display_name, id } = owner(call);
-    let type_ = Type::from_static(Type::CANONICAL_USER);
-    let grantee = Some(Grantee { display_name, id, type_, email_address: None, uri: None });
-    let grant = Grant { grantee, permission: Some(Permission::from_static(Permission::FULL_CONTROL)) };
-    let policy = AccessControlPolicy { grants: Some(vec![grant]), owner: Some(owner(call)) };
-    if_exists(call, request, reply::xml(&policy)).await
+    const USER: &str = r#" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser""#;
+    let policy = reply::bare_xml("AccessControlPolicy", |xml| {
+        xml.element("AccessControlList", |xml| {
+            xml.element("Grant", |xml| {
+                xml.element_with("Grantee", USER, |xml| owner(call).write(xml))
+                    .field("Permission", "FULL_CONTROL");
+            });
+        });
+        xml.field("Owner", owner(call));
+    });
+    if_exists(call, request, policy).await
 }
 
 /// Answers with `response` if the bucket or the object that the request names exists.

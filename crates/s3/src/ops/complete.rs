@@ -1,7 +1,6 @@
 //! Completing a multipart upload: one transaction joins the parts by reference, and no byte is copied.
 
 use keelbox_enclave::files::{Content, FileTxn, Start};
-use s3s::dto::*;
 
 use super::{
     multipart::{MAX_PARTS, Plan, UploadName, began, remove_upload},
@@ -9,8 +8,9 @@ use super::{
 };
 use crate::{
     call::{Call, Reply},
-    checksum::{Algorithm, Checksum, Claims, Hashers, checksum_field, with_checksum},
+    checksum::{Algorithm, Checksum, Claims, Hashers},
     document,
+    elements::{Element, Root, Unfit, once},
     error::{Result, refuse},
     names,
     object::{Multipart, Object, Summary, Written, multipart_labels},
@@ -28,7 +28,7 @@ struct Completion {
     target: Target,
     parts: Vec<ListedPart>,
     checksum: Option<(Algorithm, String)>,
-    kind: Option<ChecksumType>,
+    kind: Option<String>,
     len: Option<u64>,
 }
 
@@ -38,46 +38,80 @@ struct ListedPart {
     checksums: Vec<(Algorithm, String)>,
 }
 
+pub struct SentParts(pub Vec<SentPart>);
+
+#[derive(Default)]
+pub struct SentPart {
+    number: Option<i32>,
+    etag: Option<String>,
+    /// In the order of [`Algorithm::ALL`].
+    checksums: [Option<String>; Algorithm::ALL.len()],
+}
+
+impl Root for SentParts {
+    const NAME: &str = "CompleteMultipartUpload";
+
+    fn read(root: &mut Element) -> std::result::Result<Self, Unfit> {
+        let mut parts = Vec::new();
+        root.children(|child, name| match name {
+            b"Part" => SentPart::read(child).map(|part| parts.push(part)),
+            _ => child.skip(),
+        })?;
+        Ok(Self(parts))
+    }
+}
+
+impl SentPart {
+    fn read(element: &mut Element) -> std::result::Result<Self, Unfit> {
+        let mut part = Self::default();
+        element.children(|child, name| match name {
+            b"PartNumber" => once(&mut part.number, || child.number()),
+            b"ETag" => once(&mut part.etag, || child.etag()),
+            _ => {
+                let index = Algorithm::ALL.iter().position(|it| it.element().as_bytes() == name);
+                once(&mut part.checksums[index.ok_or(Unfit::Name)?], || child.text())
+            }
+        })?;
+        Ok(part)
+    }
+}
+
 pub async fn complete_multipart_upload(call: &Call, request: &Request, body: Payload) -> Result<Reply> {
     // Any other checksum in the headers is the object's, not the document's.
     let claims = Claims::md5_only(request)?;
-    let document = document::read::<CompletedMultipartUpload>(call, body, claims, MAX_PARTS as usize).await?;
+    let document = document::read::<SentParts>(call, body, claims, MAX_PARTS as usize).await?;
     let completion = Completion {
         upload: UploadName::of(request)?,
         target: Target::of(request)?,
-        parts: listed_parts(document.root.and_then(|upload| upload.parts).unwrap_or_default())?,
+        parts: listed_parts(document.root.map(|sent| sent.0).unwrap_or_default())?,
         checksum: Claims::of(request)?.into_claimed(),
-        kind: request.header("x-amz-checksum-type")?.map(|kind| kind.to_owned().into()),
+        kind: request.header("x-amz-checksum-type")?.map(String::from),
         len: request.header_number("x-amz-mp-object-size")?,
     };
     let (object, passed) = call.once(move |txn| completion.apply(txn)).await?;
-    let output = CompleteMultipartUploadOutput {
-        location: Some(format!(
-            "https://{}{}",
-            request.header("host").ok().flatten().unwrap_or_default(),
-            request.raw_path
-        )),
-        bucket: Some(request.bucket.clone()),
-        key: Some(legible(&request.key)),
-        e_tag: Some(object.tag.etag()),
-        checksum_type: object.checksum.as_ref().map(Checksum::kind),
-        ..Default::default()
-    };
-    Ok(passed.reply(reply::xml(&with_checksum!(output, object.checksum))))
+    let host = request.header("host").ok().flatten().unwrap_or_default();
+    Ok(passed.reply(reply::xml("CompleteMultipartUploadResult", |xml| {
+        xml.field("Bucket", &request.bucket)
+            .checksum(object.checksum.as_ref())
+            .fields("ChecksumType", object.checksum.as_ref().map(Checksum::kind))
+            .field("ETag", &object.tag)
+            .field("Key", legible(&request.key))
+            .field("Location", format!("https://{host}{}", request.raw_path));
+    })))
 }
 
-fn listed_parts(parts: Vec<CompletedPart>) -> Result<Vec<ListedPart>> {
+fn listed_parts(parts: Vec<SentPart>) -> Result<Vec<ListedPart>> {
     if parts.is_empty() || parts.len() > MAX_PARTS as usize {
         refuse!(MalformedXML, "an upload needs from 1 to {MAX_PARTS} parts");
     }
-    if !parts.is_sorted_by(|one, next| one.part_number < next.part_number) {
+    if !parts.is_sorted_by(|one, next| one.number < next.number) {
         refuse!(InvalidPartOrder, "parts must be listed in rising order");
     }
-    let list = |mut part: CompletedPart| {
-        let claim = |algorithm| Some((algorithm, checksum_field!(part, algorithm).take()?));
-        let checksums = Algorithm::ALL.into_iter().filter_map(claim).collect();
-        match (part.part_number, part.e_tag) {
-            (Some(number), Some(etag)) => Ok(ListedPart { number, etag: etag.into_value(), checksums }),
+    let list = |part: SentPart| {
+        let claims = Algorithm::ALL.into_iter().zip(part.checksums);
+        let checksums = claims.filter_map(|(algorithm, claim)| Some((algorithm, claim?))).collect();
+        match (part.number, part.etag) {
+            (Some(number), Some(etag)) => Ok(ListedPart { number, etag, checksums }),
             _ => refuse!(InvalidPart, "each part needs its number and its ETag"),
         }
     };
@@ -136,7 +170,7 @@ impl Completion {
     }
 
     fn checksum(&self, plan: &Plan, parts: &[Object]) -> Result<Option<Checksum>> {
-        if self.kind.is_some() && plan.algorithm.is_some() && self.kind != plan.kind() {
+        if self.kind.is_some() && plan.algorithm.is_some() && self.kind.as_deref() != plan.kind() {
             refuse!(InvalidRequest, "the upload was created with another x-amz-checksum-type");
         }
         let claimed = self.checksum.as_ref().map(|(algorithm, _)| *algorithm);
@@ -166,6 +200,6 @@ impl ListedPart {
             part.checksum()
                 .is_some_and(|checksum| checksum.algorithm == *algorithm && checksum.text() == *value)
         };
-        part.summary.is_some() && part.etag().value() == self.etag && self.checksums.iter().all(is_right)
+        part.summary.is_some() && part.etag() == self.etag && self.checksums.iter().all(is_right)
     }
 }

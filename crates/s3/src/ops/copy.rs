@@ -3,16 +3,17 @@
 use std::ops;
 
 use keelbox_enclave::files::{FileTxn, Labels, Scope};
-use s3s::dto::*;
+use percent_encoding::percent_decode_str;
 
 use super::{multipart::PartTarget, write::Target};
 use crate::{
     call::{Call, Passed, Reply},
-    checksum::{Algorithm, Checksum, with_checksum},
+    checksum::{Algorithm, Checksum},
     conditions::Conditions,
     error::{Result, refuse, unavailable},
     names,
     object::{Headers, Object, REDIRECT, Summary, Written, decode_label, encode_label},
+    range::Range,
     receive::rewrite,
     reply,
     request::Request,
@@ -28,19 +29,23 @@ impl Source {
     fn of(request: &Request) -> Result<Self> {
         // It is escaped as a query is, where a plus stands for a space.
         let source = request.header("x-amz-copy-source")?.unwrap_or_default().replace('+', "%20");
-        let Ok(source) = CopySource::parse(&source) else {
-            refuse!(InvalidArgument, "x-amz-copy-source must be a bucket and a key, escaped as in a URL")
+        let (path, version) = source.split_once("?versionId=").unwrap_or((&source, "null"));
+        let malformed =
+            || refuse!(InvalidArgument, "x-amz-copy-source must be a bucket and a key, escaped as in a URL");
+        let [Ok(path), Ok(version)] = [path, version].map(|it| percent_decode_str(it).decode_utf8()) else {
+            return malformed();
         };
-        match source {
-            CopySource::Bucket { bucket, key, version_id }
-                if version_id.as_deref().is_none_or(|id| id == "null") =>
-            {
-                Ok(Self {
-                    bucket: bucket.into(),
-                    key: key.into(),
-                    conditions: Conditions::of_copy_source(&request.headers)?,
-                })
-            }
+        let path = path.strip_prefix('/').unwrap_or(&path);
+        let is_valid = |&(bucket, key): &(&str, &str)| {
+            names::is_bucket_name(bucket) && key.len() <= names::MAX_KEY_BYTES
+        };
+        match path.split_once('/').filter(is_valid) {
+            Some((bucket, key)) if version == "null" => Ok(Self {
+                bucket: bucket.into(),
+                key: key.into(),
+                conditions: Conditions::of_copy_source(&request.headers)?,
+            }),
+            None if !path.starts_with("arn:") => malformed(),
             _ => refuse!(NotImplemented, "the source of a copy must be a bucket and a key, with no version"),
         }
     }
@@ -74,7 +79,7 @@ pub async fn from_source<'a, F: Future<Output = Result<Reply>>>(
 
 pub async fn copy_object(call: &Call, request: &Request, source: Source) -> Result<Reply> {
     let (target, headers) = (Target::of(request)?, &request.headers);
-    let replaces = request.header("x-amz-metadata-directive")? == Some(MetadataDirective::REPLACE);
+    let replaces = request.header("x-amz-metadata-directive")? == Some("REPLACE");
     let attributes = if replaces { Some(encode_label(&Headers::of(headers)?)) } else { None };
     let algorithm = Algorithm::asked_in(headers, "x-amz-checksum-algorithm")?;
     let asks_for_storage = ["x-amz-storage-class", "x-amz-server-side-encryption"]
@@ -106,13 +111,12 @@ pub async fn copy_object(call: &Call, request: &Request, source: Source) -> Resu
         })
         .await?
     };
-    let result = CopyObjectResult {
-        e_tag: Some(copy.tag.etag()),
-        last_modified: Some(copy.date()),
-        checksum_type: copy.checksum.as_ref().map(Checksum::kind),
-        ..Default::default()
-    };
-    Ok(passed.reply(reply::xml(&with_checksum!(result, copy.checksum))))
+    Ok(passed.reply(reply::bare_xml("CopyObjectResult", |xml| {
+        xml.checksum(copy.checksum.as_ref())
+            .fields("ChecksumType", copy.checksum.as_ref().map(Checksum::kind))
+            .field("ETag", &copy.tag)
+            .field("LastModified", copy.date());
+    })))
 }
 
 /// Reads the source to hash it, and stores what it read if the source is still the same.
@@ -165,20 +169,15 @@ pub async fn upload_part_copy(call: &Call, request: &Request, source: Source) ->
         }
         None => call.recall().await?,
     };
-    let result = CopyPartResult {
-        e_tag: Some(part.tag.etag()),
-        last_modified: Some(part.date()),
-        ..Default::default()
-    };
-    Ok(passed.reply(reply::xml(&with_checksum!(result, part.checksum))))
+    Ok(passed.reply(reply::bare_xml("CopyPartResult", |xml| {
+        xml.checksum(part.checksum.as_ref()).field("ETag", &part.tag).field("LastModified", part.date());
+    })))
 }
 
 fn source_range(asked: Option<&str>, len: u64) -> Result<ops::Range<u64>> {
     match asked.map(Range::parse) {
         None => Ok(0..len),
-        Some(Ok(Range::Int { first, last: Some(last) })) if first <= last && last < len => {
-            Ok(first..last + 1)
-        }
+        Some(Some(Range::From { first, last: Some(last) })) if last < len => Ok(first..last + 1),
         Some(_) => {
             refuse!(InvalidArgument, "the range must be bytes=first-last, within the source's {len} bytes")
         }

@@ -1,12 +1,11 @@
 //! Setting, reading and removing a bucket's CORS rules.
 
 use keelbox_enclave::files::{Content, FileTxn, Labels};
-use s3s::dto::{CORSConfiguration, GetBucketCorsOutput};
 
 use crate::{
     call::{Call, Reply},
     checksum::Claims,
-    cors::{CorsRule, MAX_RULES, MAX_RULES_BYTES, rules_of},
+    cors::{CorsRule, MAX_RULES, MAX_RULES_BYTES, SentRules, rules_of},
     document,
     error::{Result, refuse},
     names,
@@ -23,8 +22,8 @@ pub async fn put_bucket_cors(call: &Call, request: &Request, body: Payload) -> R
         Some(len) if len > MAX_RULES_BYTES as u64 => return too_long(),
         Some(_) => {}
     }
-    let document = document::read::<CORSConfiguration>(call, body, Claims::of(request)?, MAX_RULES).await?;
-    let Some(CORSConfiguration { cors_rules }) = document.root else {
+    let document = document::read::<SentRules>(call, body, Claims::of(request)?, MAX_RULES).await?;
+    let Some(SentRules(cors_rules)) = document.root else {
         refuse!(MalformedXML, "the body must have 1 to {MAX_RULES} rules")
     };
     // They are shorter than their XML.
@@ -48,8 +47,9 @@ pub async fn get_bucket_cors(call: &Call, request: &Request) -> Result<Reply> {
         Ok(rules)
     };
     let (rules, passed) = call.read(get).await?;
-    let cors_rules = Some(rules.into_iter().map(Into::into).collect());
-    Ok(passed.reply(reply::xml(&GetBucketCorsOutput { cors_rules })))
+    Ok(passed.reply(reply::xml("CORSConfiguration", |xml| {
+        xml.each("CORSRule", rules, |xml, rule| rule.write(xml));
+    })))
 }
 
 pub async fn delete_bucket_cors(call: &Call, request: &Request) -> Result<Reply> {

@@ -1,12 +1,14 @@
 //! Listings of objects, buckets and uploads.
 
+use std::borrow::Cow;
+
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use keelbox_enclave::files::FileTxn;
 use keelbox_enclave::files::Scope;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use s3s::{dto, dto::*};
 
 use super::{
+    Owner, STANDARD,
     multipart::{Plan, initiated, key_shown_as},
     owner,
     page::{Page, Query, page_size},
@@ -16,9 +18,10 @@ use crate::{
     checksum::{Algorithm, Checksum},
     error::{Result, refuse},
     names,
-    object::{Object, decode_label, require_bucket},
+    object::{decode_label, require_bucket},
     reply::{self, legible},
     request::Request,
+    xml::Xml,
 };
 
 const MAX_PAGE_BUCKETS: usize = 10_000;
@@ -39,40 +42,37 @@ impl Spelling {
         }
     }
 
-    fn name(self) -> Option<EncodingType> {
-        self.is_escaped.then(|| EncodingType::from_static(EncodingType::URL))
+    fn name(self) -> Option<&'static str> {
+        self.is_escaped.then_some("url")
     }
 
-    fn of(self, text: String) -> String {
-        if self.is_escaped { utf8_percent_encode(&text, ESCAPED_IN_URLS).to_string() } else { text }
+    fn of(self, text: &str) -> Cow<'_, str> {
+        if self.is_escaped { utf8_percent_encode(text, ESCAPED_IN_URLS).into() } else { text.into() }
     }
 
-    fn of_optional(self, text: Option<impl Into<String>>) -> Option<String> {
-        text.map(|text| self.of(text.into()))
+    fn of_parameters<const N: usize>(self, request: &Request, names: [&str; N]) -> [Option<String>; N] {
+        names.map(|name| request.option(name).map(|text| self.of(text).into()))
     }
 
-    fn of_parameter(self, request: &Request, name: &str) -> Option<String> {
-        self.of_optional(request.option(name))
+    fn write_page(self, xml: &mut Xml, page: &Page, owner: Option<Owner>) {
+        xml.each("Contents", &page.files, |xml, (key, _, object)| {
+            xml.fields("ChecksumAlgorithm", object.checksum().map(|checksum| checksum.algorithm.name()))
+                .fields("ChecksumType", object.checksum().map(Checksum::kind))
+                .field("ETag", object.tag())
+                .field("Key", &*self.of(key))
+                .field("LastModified", object.listed_date())
+                .fields("Owner", &owner)
+                .field("Size", object.file.len)
+                .field("StorageClass", STANDARD);
+        });
+        write_prefixes(xml, page.prefixes.iter().map(|prefix| self.of(prefix)));
     }
+}
 
-    fn prefixes(self, prefixes: Vec<String>) -> Vec<CommonPrefix> {
-        prefixes.into_iter().map(|prefix| CommonPrefix { prefix: Some(self.of(prefix)) }).collect()
-    }
-
-    fn objects(self, files: Vec<(String, String, Object)>, owner: Option<Owner>) -> Vec<dto::Object> {
-        let describe = |(key, _, object): (String, String, Object)| dto::Object {
-            key: Some(self.of(key)),
-            size: Some(object.file.len as i64),
-            e_tag: Some(object.etag()),
-            last_modified: Some(object.listed_date()),
-            checksum_algorithm: object.checksum().map(|checksum| vec![checksum.algorithm.name()]),
-            checksum_type: object.checksum().map(Checksum::kind),
-            storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
-            owner: owner.clone(),
-            ..Default::default()
-        };
-        files.into_iter().map(describe).collect()
-    }
+fn write_prefixes(xml: &mut Xml, prefixes: impl Iterator<Item: AsRef<str>>) {
+    xml.each("CommonPrefixes", prefixes, |xml, prefix| {
+        xml.field("Prefix", prefix.as_ref());
+    });
 }
 
 async fn objects_after(
@@ -90,21 +90,20 @@ async fn objects_after(
 pub async fn list_objects(call: &Call, request: &Request) -> Result<Reply> {
     let (limit, spelling) = (page_size(request, "max-keys")?, Spelling::asked_by(request)?);
     let (page, passed) = objects_after(call, request, request.option("marker"), limit).await?;
-    let text_bytes = page.text_bytes();
-    let document = ListObjectsOutput {
-        name: Some(request.bucket.clone()),
-        prefix: Some(spelling.of_parameter(request, "prefix").unwrap_or_default()),
-        marker: Some(spelling.of_parameter(request, "marker").unwrap_or_default()),
-        delimiter: spelling.of_parameter(request, "delimiter"),
-        max_keys: Some(limit as i32),
-        is_truncated: Some(page.next.is_some()),
-        next_marker: spelling.of_optional(page.next),
-        contents: Some(spelling.objects(page.files, Some(owner(call)))),
-        common_prefixes: Some(spelling.prefixes(page.prefixes)),
-        encoding_type: spelling.name(),
-        ..Default::default()
-    };
-    Ok(passed.reply(reply::long_xml(call, text_bytes, document).await?))
+    let [prefix, marker, delimiter] = spelling.of_parameters(request, ["prefix", "marker", "delimiter"]);
+    let (bucket, owner) = (request.bucket.clone(), owner(call));
+    let document = reply::long_xml(call, page.text_bytes(), "ListBucketResult", move |xml| {
+        xml.field("Name", bucket)
+            .field("Prefix", prefix.unwrap_or_default())
+            .field("Marker", marker.unwrap_or_default())
+            .field("MaxKeys", limit)
+            .field("IsTruncated", page.next.is_some());
+        spelling.write_page(xml, &page, Some(owner));
+        xml.fields("Delimiter", delimiter)
+            .fields("NextMarker", page.next.map(|next| spelling.of(&next).into_owned()))
+            .fields("EncodingType", spelling.name());
+    });
+    Ok(passed.reply(document.await?))
 }
 
 pub async fn list_objects_v2(call: &Call, request: &Request) -> Result<Reply> {
@@ -113,23 +112,23 @@ pub async fn list_objects_v2(call: &Call, request: &Request) -> Result<Reply> {
     let (page, passed) =
         objects_after(call, request, after.as_deref().or(request.option("start-after")), limit).await?;
     let wants_owner = request.option("fetch-owner").is_some_and(|wanted| wanted.eq_ignore_ascii_case("true"));
-    let text_bytes = page.text_bytes();
-    let document = ListObjectsV2Output {
-        name: Some(request.bucket.clone()),
-        prefix: Some(spelling.of_parameter(request, "prefix").unwrap_or_default()),
-        start_after: spelling.of_parameter(request, "start-after"),
-        delimiter: spelling.of_parameter(request, "delimiter"),
-        max_keys: Some(limit as i32),
-        key_count: Some((page.files.len() + page.prefixes.len()) as i32),
-        is_truncated: Some(page.next.is_some()),
-        continuation_token: request.parameter("continuation-token").map(String::from),
-        next_continuation_token: encode_token(page.next),
-        contents: Some(spelling.objects(page.files, wants_owner.then(|| owner(call)))),
-        common_prefixes: Some(spelling.prefixes(page.prefixes)),
-        encoding_type: spelling.name(),
-        ..Default::default()
-    };
-    Ok(passed.reply(reply::long_xml(call, text_bytes, document).await?))
+    let [prefix, start, delimiter] = spelling.of_parameters(request, ["prefix", "start-after", "delimiter"]);
+    let (bucket, owner) = (request.bucket.clone(), wants_owner.then(|| owner(call)));
+    let token = request.parameter("continuation-token").map(String::from);
+    let document = reply::long_xml(call, page.text_bytes(), "ListBucketResult", move |xml| {
+        xml.field("Name", bucket)
+            .field("Prefix", prefix.unwrap_or_default())
+            .field("MaxKeys", limit)
+            .field("KeyCount", page.files.len() + page.prefixes.len())
+            .fields("ContinuationToken", token)
+            .field("IsTruncated", page.next.is_some())
+            .fields("NextContinuationToken", encode_token(&page));
+        spelling.write_page(xml, &page, owner);
+        xml.fields("Delimiter", delimiter)
+            .fields("EncodingType", spelling.name())
+            .fields("StartAfter", start);
+    });
+    Ok(passed.reply(document.await?))
 }
 
 pub async fn list_buckets(call: &Call, request: &Request) -> Result<Reply> {
@@ -143,20 +142,17 @@ pub async fn list_buckets(call: &Call, request: &Request) -> Result<Reply> {
     if page.next.is_some() && max_buckets.is_none() && prefix.is_none() && after.is_none() {
         refuse!(InvalidRequest, "the tenant has over {MAX_PAGE_BUCKETS} buckets; list them with max-buckets");
     }
-    // Every bucket is in whichever region is asked for.
-    let describe = |(name, _, bucket): (String, String, Object)| Bucket {
-        name: Some(name),
-        creation_date: Some(bucket.listed_date()),
-        bucket_region: None,
-    };
-    let text_bytes = page.text_bytes();
-    let document = ListBucketsOutput {
-        buckets: Some(page.files.into_iter().map(describe).collect()),
-        continuation_token: encode_token(page.next),
-        owner: Some(owner(call)),
-        prefix,
-    };
-    Ok(passed.reply(reply::long_xml(call, text_bytes, document).await?))
+    let owner = owner(call);
+    let document = reply::long_xml(call, page.text_bytes(), "ListAllMyBucketsResult", move |xml| {
+        // Every bucket is in whichever region is asked for.
+        xml.element("Buckets", |xml| {
+            xml.each("Bucket", &page.files, |xml, (name, _, bucket)| {
+                xml.field("CreationDate", bucket.listed_date()).field("Name", name);
+            });
+        });
+        xml.fields("ContinuationToken", encode_token(&page)).field("Owner", owner).fields("Prefix", prefix);
+    });
+    Ok(passed.reply(document.await?))
 }
 
 /// Clients do not ask for this listing to be escaped, so it shows a key that XML cannot carry by a lookalike. With
@@ -183,45 +179,46 @@ pub async fn list_multipart_uploads(call: &Call, request: &Request) -> Result<Re
         Query { after, ..query.clone() }.run(txn)
     };
     let (page, passed) = call.read(look).await?;
-    let show = |text: &str| legible(&spelling.of(text.into()));
-    let last_upload = page.files.last().filter(|(key, ..)| Some(key) == page.next.as_ref());
-    let describe = |(key, suffix, upload): &(String, String, Object)| {
-        let id = names::id_of_upload(suffix.as_bytes());
-        let plan = decode_label::<Plan>(&upload.file.labels.attributes);
-        MultipartUpload {
-            key: Some(show(key)),
-            initiated: initiated(&id, call.session.time().since_epoch()),
-            upload_id: Some(id),
-            owner: Some(owner(call)),
-            initiator: Some(Initiator { display_name: owner(call).display_name, id: owner(call).id }),
-            storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
-            checksum_algorithm: plan.as_ref().and_then(|plan| plan.algorithm).map(Algorithm::name),
-            checksum_type: plan.as_ref().and_then(Plan::kind),
-        }
-    };
-    let text_bytes = page.text_bytes();
-    let document = ListMultipartUploadsOutput {
-        bucket: Some(request.bucket.clone()),
-        prefix: request.option("prefix").map(show),
-        delimiter: request.option("delimiter").map(show),
-        key_marker: Some(show(request.option("key-marker").unwrap_or_default())),
-        upload_id_marker: Some(legible(request.option("upload-id-marker").unwrap_or_default())),
-        max_uploads: Some(limit as i32),
-        is_truncated: Some(page.next.is_some()),
-        next_key_marker: last_upload.map(|(key, ..)| show(key)).or(spelling.of_optional(page.next.as_ref())),
-        next_upload_id_marker: last_upload.map(|(_, suffix, _)| names::id_of_upload(suffix.as_bytes())),
-        uploads: Some(page.files.iter().map(describe).collect()),
-        common_prefixes: Some(
-            page.prefixes.iter().map(|it| CommonPrefix { prefix: Some(show(it)) }).collect(),
-        ),
-        encoding_type: spelling.name(),
-        ..Default::default()
-    };
-    Ok(passed.reply(reply::long_xml(call, text_bytes, document).await?))
+    let show = move |text: &str| legible(&spelling.of(text));
+    let [prefix, delimiter, marker] =
+        ["prefix", "delimiter", "key-marker"].map(|name| request.option(name).map(show));
+    let id_marker = legible(request.option("upload-id-marker").unwrap_or_default());
+    let (bucket, owner, now) = (request.bucket.clone(), owner(call), call.session.time().since_epoch());
+    let document = reply::long_xml(call, page.text_bytes(), "ListMultipartUploadsResult", move |xml| {
+        let last = page.files.last().filter(|(key, ..)| Some(key) == page.next.as_ref());
+        let next =
+            page.next.as_ref().map(|next| if last.is_some() { show(next) } else { spelling.of(next).into() });
+        write_prefixes(xml.field("Bucket", bucket), page.prefixes.iter().map(|prefix| show(prefix)));
+        xml.fields("Delimiter", delimiter)
+            .fields("EncodingType", spelling.name())
+            .field("IsTruncated", page.next.is_some())
+            .field("KeyMarker", marker.unwrap_or_default())
+            .field("MaxUploads", limit)
+            .fields("NextKeyMarker", next)
+            .fields("NextUploadIdMarker", last.map(|(_, suffix, _)| names::id_of_upload(suffix.as_bytes())))
+            .fields("Prefix", prefix)
+            .field("UploadIdMarker", id_marker)
+            .each("Upload", &page.files, |xml, (key, suffix, upload)| {
+                let id = names::id_of_upload(suffix.as_bytes());
+                let plan = decode_label::<Plan>(&upload.file.labels.attributes);
+                xml.fields(
+                    "ChecksumAlgorithm",
+                    plan.as_ref().and_then(|plan| plan.algorithm).map(Algorithm::name),
+                )
+                .fields("ChecksumType", plan.as_ref().and_then(Plan::kind))
+                .fields("Initiated", initiated(&id, now))
+                .field("Initiator", &owner)
+                .field("Key", show(key))
+                .field("Owner", &owner)
+                .field("StorageClass", STANDARD)
+                .field("UploadId", id);
+            });
+    });
+    Ok(passed.reply(document.await?))
 }
 
-fn encode_token(after: Option<String>) -> Option<String> {
-    after.map(|after| BASE64_URL_SAFE_NO_PAD.encode(after))
+fn encode_token(page: &Page) -> Option<String> {
+    page.next.as_ref().map(|after| BASE64_URL_SAFE_NO_PAD.encode(after))
 }
 
 fn decode_token(request: &Request) -> Result<Option<String>> {

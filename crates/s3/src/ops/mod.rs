@@ -11,14 +11,14 @@ mod post;
 mod read;
 mod write;
 
-use s3s::dto::Owner;
-
+pub use self::{buckets::Settings, complete::SentParts, write::Batch};
 use crate::{
     call::{Call, Reply},
     error::Result,
     operation::Operation,
     receive::Payload,
     request::Request,
+    xml::{Value, Xml},
 };
 
 pub async fn run(operation: Operation, call: &Call, request: &Request, mut body: Payload) -> Result<Reply> {
@@ -67,7 +67,17 @@ pub async fn run(operation: Operation, call: &Call, request: &Request, mut body:
 }
 
 /// The tenant owns everything in it.
+struct Owner(keelbox_chain::TenantName);
+
 fn owner(call: &Call) -> Owner {
-    let name = Some(call.session.name().as_str().to_owned());
-    Owner { display_name: name.clone(), id: name }
+    Owner(call.session.name().clone())
 }
+
+impl Value for Owner {
+    fn write(&self, xml: &mut Xml) {
+        xml.field("DisplayName", self.0.as_str()).field("ID", self.0.as_str());
+    }
+}
+
+/// The only storage class.
+const STANDARD: &str = "STANDARD";

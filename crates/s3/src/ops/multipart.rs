@@ -4,19 +4,19 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use keelbox_enclave::files::{Content, Entry, FileError, FileTxn, Labels};
-use s3s::dto::*;
 use serde::{Deserialize, Serialize};
 
-use super::{owner, page::page_size, write::stored};
+use super::{STANDARD, owner, page::page_size, write::stored};
 use crate::{
     call::{Call, Passed, Reply},
-    checksum::{self, Algorithm, Digests, Hashers, with_checksum},
+    checksum::{self, Algorithm, Digests, Hashers},
     error::{Result, header_value, refuse},
     names,
     object::{Headers, Object, Summary, Written, credible, decode_label, encode_label, require_bucket},
     receive::{Payload, Upload, require_room},
     reply::{self, legible},
     request::Request,
+    xml::Date,
 };
 
 pub const MAX_PARTS: i32 = 10_000;
@@ -33,7 +33,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn kind(&self) -> Option<ChecksumType> {
+    pub fn kind(&self) -> Option<&'static str> {
         self.algorithm.map(|_| checksum::kind(self.is_of_whole))
     }
 }
@@ -162,7 +162,7 @@ pub async fn create_multipart_upload(call: &Call, request: &Request) -> Result<R
     let algorithm = Algorithm::asked_in(&request.headers, "x-amz-checksum-algorithm")?;
     let checksum_type = request.header("x-amz-checksum-type")?;
     let is_of_whole = match checksum_type {
-        Some(kind) => kind == ChecksumType::FULL_OBJECT,
+        Some(kind) => kind == checksum::FULL_OBJECT,
         None => algorithm == Some(Algorithm::Crc64Nvme),
     };
     if is_of_whole && algorithm.and_then(Algorithm::crc).is_none() {
@@ -179,12 +179,12 @@ pub async fn create_multipart_upload(call: &Call, request: &Request) -> Result<R
         upload.touch(txn, &plan).map(|()| upload.id)
     };
     let (id, passed) = call.once(create).await?;
-    let (bucket, key) = (Some(request.bucket.clone()), Some(legible(&request.key)));
-    let mut response =
-        reply::xml(&CreateMultipartUploadOutput { bucket, key, upload_id: Some(id), ..Default::default() });
+    let mut response = reply::xml("InitiateMultipartUploadResult", |xml| {
+        xml.field("Bucket", &request.bucket).field("Key", legible(&request.key)).field("UploadId", id);
+    });
     if let Some((algorithm, kind)) = algorithm.zip(kind) {
-        response.headers_mut().insert("x-amz-checksum-algorithm", header_value(algorithm.name().as_str()));
-        response.headers_mut().insert("x-amz-checksum-type", header_value(kind.as_str()));
+        response.headers_mut().insert("x-amz-checksum-algorithm", header_value(algorithm.name()));
+        response.headers_mut().insert("x-amz-checksum-type", header_value(kind));
     }
     Ok(passed.reply(response))
 }
@@ -194,8 +194,8 @@ pub fn began(id: &str) -> Option<Duration> {
     u64::from_str_radix(id.get(..12)?, 16).ok().map(Duration::from_millis)
 }
 
-pub fn initiated(id: &str, now: Duration) -> Option<Timestamp> {
-    Some((std::time::UNIX_EPOCH + credible(began(id)?, now)).into())
+pub fn initiated(id: &str, now: Duration) -> Option<Date> {
+    Some(Date(credible(began(id)?, now)))
 }
 
 pub async fn upload_part(call: &Call, request: &Request, body: Payload) -> Result<Reply> {
@@ -223,37 +223,33 @@ pub async fn list_parts(call: &Call, request: &Request) -> Result<Reply> {
     let from = names::part(&upload_id, part_number_marker.unwrap_or(0).clamp(0, MAX_PARTS) + 1);
     let look = move |txn: &mut FileTxn| {
         let (plan, entries) = (upload.plan(txn)?, txn.list(&prefix, &from, limit + 1)?);
-        let number = |entry: &Entry| String::from_utf8_lossy(&entry.name[prefix.len()..]).parse().ok();
+        let number = |entry: &Entry| String::from_utf8_lossy(&entry.name[prefix.len()..]).parse::<i32>().ok();
         Ok((
             plan,
             entries.into_iter().map(|it| (number(&it), Object::new(txn, it.metadata))).collect::<Vec<_>>(),
         ))
     };
     let ((plan, entries), passed) = call.read(look).await?;
-    let is_truncated = entries.len() > limit;
-    let describe = |(part_number, part): (Option<i32>, Object)| {
-        let (e_tag, last_modified, size) =
-            (Some(part.etag()), Some(part.listed_date()), Some(part.file.len as i64));
-        with_checksum!(
-            Part { part_number, e_tag, last_modified, size, ..Default::default() },
-            part.checksum()
-        )
-    };
-    let parts: Vec<Part> = entries.into_iter().take(limit).map(describe).collect();
-    Ok(passed.reply(reply::xml(&ListPartsOutput {
-        bucket: Some(request.bucket.clone()),
-        key: Some(legible(&request.key)),
-        initiator: Some(Initiator { display_name: owner(call).display_name, id: owner(call).id }),
-        storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
-        upload_id: Some(upload_id),
-        owner: Some(owner(call)),
-        checksum_algorithm: plan.algorithm.map(Algorithm::name),
-        checksum_type: plan.kind(),
-        max_parts: Some(limit as i32),
-        part_number_marker,
-        next_part_number_marker: parts.last().and_then(|part| part.part_number),
-        is_truncated: Some(is_truncated),
-        parts: Some(parts),
-        ..Default::default()
+    let parts = &entries[..entries.len().min(limit)];
+    Ok(passed.reply(reply::xml("ListPartsResult", |xml| {
+        xml.field("Bucket", &request.bucket)
+            .fields("ChecksumAlgorithm", plan.algorithm.map(Algorithm::name))
+            .fields("ChecksumType", plan.kind())
+            .field("Initiator", owner(call))
+            .field("IsTruncated", entries.len() > limit)
+            .field("Key", legible(&request.key))
+            .field("MaxParts", limit)
+            .fields("NextPartNumberMarker", parts.last().and_then(|(number, _)| *number))
+            .field("Owner", owner(call))
+            .fields("PartNumberMarker", part_number_marker)
+            .each("Part", parts, |xml, (number, part)| {
+                xml.checksum(part.checksum())
+                    .field("ETag", part.tag())
+                    .field("LastModified", part.listed_date())
+                    .fields("PartNumber", number)
+                    .field("Size", part.file.len);
+            })
+            .field("StorageClass", STANDARD)
+            .field("UploadId", upload_id);
     })))
 }

@@ -5,7 +5,6 @@ use hyper::{
     header::{HeaderValue, LOCATION},
 };
 use percent_encoding::utf8_percent_encode;
-use s3s::xml::{SerResult, Serialize, Serializer};
 
 use super::write::{store_object, stored};
 use crate::{
@@ -17,23 +16,12 @@ use crate::{
     signature::ESCAPED,
 };
 
-struct PostResponse<'a>([(&'a str, &'a str); 4]);
-
-impl Serialize for PostResponse<'_> {
-    fn serialize<W: std::io::Write>(&self, serializer: &mut Serializer<W>) -> SerResult {
-        serializer.element("PostResponse", |root| {
-            self.0.iter().try_for_each(|(name, text)| root.content(name, &legible(text)))
-        })
-    }
-}
-
 pub async fn post_object(call: &Call, request: &Request, body: Payload) -> Result<Reply> {
     let form = request.form.as_ref().expect("only a form is this operation");
     let site = request.header("host")?.map(|host| format!("https://{host}")).unwrap_or_default();
     let (object, passed) = store_object(call, request, body).await?;
     let (bucket, key) = (&request.bucket, utf8_percent_encode(&request.key, ESCAPED));
-    let (mut location, etag) =
-        (format!("{site}/{bucket}/{key}"), format!("\"{}\"", object.tag.etag().value()));
+    let (mut location, etag) = (format!("{site}/{bucket}/{key}"), format!("\"{}\"", object.tag.etag()));
     let mut response = stored(&object);
     let query = format!("bucket={bucket}&key={key}&etag={}", utf8_percent_encode(&etag, ESCAPED));
     let redirect = form.field("success_action_redirect").or(form.field("redirect"));
@@ -46,7 +34,12 @@ pub async fn post_object(call: &Call, request: &Request, body: Payload) -> Resul
         (None, Some("200")) => StatusCode::OK,
         (None, Some("201")) => {
             let said = [("Location", &*location), ("Bucket", bucket), ("Key", &request.key), ("ETag", &etag)];
-            let (head, document) = reply::xml(&PostResponse(said)).into_parts();
+            let (head, document) = reply::bare_xml("PostResponse", |xml| {
+                for (name, text) in said {
+                    xml.field(name, legible(text));
+                }
+            })
+            .into_parts();
             response.headers_mut().extend(head.headers);
             *response.body_mut() = document;
             StatusCode::CREATED

@@ -10,17 +10,18 @@ use hyper::{
     header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, HeaderValue, LAST_MODIFIED},
 };
 use keelbox_enclave::files::{FileTxn, Scope};
-use s3s::{Body, S3Error, S3ErrorCode, dto::*, s3_error};
 
 use super::buckets::if_exists;
 use crate::{
     call::{Call, Reply},
+    code::{S3Error, s3_error},
     conditions::{self, Conditions},
-    error::{Result, custom, header_value, refuse, set_header},
+    error::{Result, header_value, refuse, set_header},
     isolation::isolate,
     names,
     object::{KEPT_HEADERS, Object, date_header},
-    reply::{self, Response},
+    range::Range,
+    reply::{self, Body, Response},
     request::Request,
 };
 
@@ -42,7 +43,7 @@ impl Query {
         Ok(Self {
             conditions: Conditions::of(&request.headers)?,
             // As in S3, several ranges or a bad one get the whole object, with a status that says so.
-            range: range.and_then(|range| Range::parse(range).ok()),
+            range: range.and_then(Range::parse),
             part,
             if_range: request.header("if-range")?.map(String::from),
             wants_checksum: request.headers.contains_key("x-amz-checksum-mode"),
@@ -52,9 +53,8 @@ impl Query {
     /// The part of the object to send, or `None` for all of it.
     fn select(&self, object: &Object) -> Result<Option<ops::Range<u64>>> {
         if !self.conditions.wants(object)? {
-            let mut not_modified = S3Error::new(S3ErrorCode::NotModified);
-            not_modified.set_headers(validators(object));
-            return Err(not_modified.into());
+            let headers = Some(validators(object).into());
+            return Err(S3Error { headers, ..s3_error!(NotModified, "the object has not changed") }.into());
         }
         if let Some(number) = self.part {
             return part(object, number);
@@ -62,9 +62,9 @@ impl Query {
         // A date is too coarse to prove that nothing has changed, so it gets the whole object.
         let is_unchanged = self.if_range.as_ref().is_none_or(|tag| conditions::names(tag, object));
         let len = object.file.len;
-        match self.range.filter(|_| is_unchanged).map(|range| range.check(len)) {
+        match self.range.filter(|_| is_unchanged).map(|range| range.within(len)) {
             None => Ok(None),
-            Some(Ok(range)) if !range.is_empty() => Ok(Some(range)),
+            Some(range) if !range.is_empty() => Ok(Some(range)),
             Some(_) => {
                 let mut error = s3_error!(InvalidRange, "the object has {len} bytes");
                 set_header(&mut error, "content-range", &format!("bytes */{len}"));
@@ -98,8 +98,7 @@ fn part(object: &Object, number: u32) -> Result<Option<ops::Range<u64>>> {
     let upload = object.summary.as_ref().and_then(|summary| summary.multipart.as_ref());
     let (parts, len) = (upload.map_or(1, |upload| upload.parts) as u64, object.file.len);
     if !(1..=parts).contains(&number.into()) {
-        let message = format!("the object's parts are 1 to {parts}");
-        return Err(custom("InvalidPartNumber", StatusCode::RANGE_NOT_SATISFIABLE, message).into());
+        refuse!(InvalidPartNumber, "the object's parts are 1 to {parts}");
     }
     let Some(part_bytes) = object.part_bytes().or((parts == 1).then_some(len)) else {
         refuse!(NotImplemented, "the sizes of this object's parts were not kept; read it by Range")
@@ -179,5 +178,8 @@ pub async fn head_object(call: &Call, request: &Request) -> Result<Reply> {
 
 /// No object has tags, since setting them is refused. The aws CLI asks before a large copy.
 pub async fn get_object_tagging(call: &Call, request: &Request) -> Result<Reply> {
-    if_exists(call, request, reply::xml(&GetObjectTaggingOutput::default())).await
+    let tags = reply::xml("Tagging", |xml| {
+        xml.field("TagSet", "");
+    });
+    if_exists(call, request, tags).await
 }

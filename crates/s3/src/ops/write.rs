@@ -4,17 +4,18 @@ use std::sync::Arc;
 
 use hyper::header::ETAG;
 use keelbox_enclave::files::{Content, FileTxn, Labels, Start};
-use s3s::{S3Error, S3ErrorCode, dto::*};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     call::{Call, Passed, Reply},
     checksum::Claims,
+    code::{Code, S3Error},
     conditions::Conditions,
     document,
+    elements::{Element, Root, Unfit, once},
     error::{Failure, Result, refuse},
     names::{self, MAX_KEY_BYTES},
-    object::{Headers, Object, Summary, Written, require_bucket},
+    object::{HTTP_DATE, Headers, Object, Summary, Written, require_bucket},
     receive::{Payload, Upload, require_room},
     reply::{self, Response, legible},
     request::Request,
@@ -99,10 +100,55 @@ pub async fn delete_object(call: &Call, request: &Request) -> Result<Reply> {
     Ok(call.once(move |txn| target.delete(txn)).await?.1.reply(reply::no_content()))
 }
 
+/// The objects that one request deletes.
+pub struct Batch {
+    pub objects: Vec<Listed>,
+    quiet: Option<bool>,
+}
+
+pub struct Listed {
+    key: String,
+    etag: Option<String>,
+    /// A version, a size or a date.
+    has_other_conditions: bool,
+}
+
+impl Root for Batch {
+    const NAME: &str = "Delete";
+
+    fn read(root: &mut Element) -> std::result::Result<Self, Unfit> {
+        let (mut objects, mut quiet) = (Vec::new(), None);
+        root.children(|child, name| match name {
+            b"Object" => Listed::read(child).map(|object| objects.push(object)),
+            b"Quiet" => once(&mut quiet, || child.boolean()),
+            _ => child.skip(),
+        })?;
+        if objects.is_empty() { Err(Unfit::Missing) } else { Ok(Self { objects, quiet }) }
+    }
+}
+
+impl Listed {
+    fn read(element: &mut Element) -> std::result::Result<Self, Unfit> {
+        let (mut key, mut etag, mut version, mut size, mut date) = (None, None, None, None, None);
+        element.children(|child, name| match name {
+            b"Key" => once(&mut key, || child.text()),
+            b"ETag" => once(&mut etag, || child.etag()),
+            b"VersionId" => once(&mut version, || child.text()),
+            b"Size" => once(&mut size, || child.number::<i64>()),
+            b"LastModifiedTime" => once(&mut date, || {
+                time::PrimitiveDateTime::parse(&child.text()?, HTTP_DATE).map_err(|_| Unfit::Content)
+            }),
+            _ => Err(Unfit::Name),
+        })?;
+        let has_other_conditions = version.is_some_and(|it| it != "null") || size.is_some() || date.is_some();
+        Ok(Self { key: key.ok_or(Unfit::Missing)?, etag, has_other_conditions })
+    }
+}
+
 pub async fn delete_objects(call: &Call, request: &Request, body: Payload) -> Result<Reply> {
     // One more child says whether to be quiet.
-    let document = document::read::<Delete>(call, body, Claims::of(request)?, MAX_DELETED_KEYS + 1).await?;
-    let Some(Delete { objects, quiet }) = document.root.filter(|root| root.objects.len() <= MAX_DELETED_KEYS)
+    let document = document::read::<Batch>(call, body, Claims::of(request)?, MAX_DELETED_KEYS + 1).await?;
+    let Some(Batch { objects, quiet }) = document.root.filter(|root| root.objects.len() <= MAX_DELETED_KEYS)
     else {
         refuse!(MalformedXML, "the body must list at most {MAX_DELETED_KEYS} keys")
     };
@@ -112,14 +158,12 @@ pub async fn delete_objects(call: &Call, request: &Request, body: Payload) -> Re
         require_bucket(txn, &bucket)?;
         let mut fates = Fates::default();
         for (index, object) in listed.iter().enumerate().filter(|(_, it)| require_supported(it).is_ok()) {
-            let conditions = Conditions::matching(object.e_tag.as_ref().map(|etag| etag.value().to_owned()));
+            let conditions = Conditions::matching(object.etag.clone());
             match (Target { bucket: bucket.clone(), key: object.key.clone(), conditions, start: None })
                 .delete(txn)
             {
-                Err(Failure::S3(error)) if *error.code() == S3ErrorCode::NoSuchKey => {
-                    fates.missing.insert(index)
-                }
-                Err(Failure::S3(error)) if *error.code() == S3ErrorCode::PreconditionFailed => {
+                Err(Failure::S3(error)) if error.code == Code::NoSuchKey => fates.missing.insert(index),
+                Err(Failure::S3(error)) if error.code == Code::PreconditionFailed => {
                     fates.changed.insert(index)
                 }
                 outcome => outcome?,
@@ -131,15 +175,23 @@ pub async fn delete_objects(call: &Call, request: &Request, body: Payload) -> Re
     let (mut deleted, mut errors) = (Vec::new(), Vec::new());
     for (index, object) in objects.iter().enumerate() {
         // An answer that does not parse would say that the whole request had failed.
-        let key = Some(legible(&object.key));
+        let key = legible(&object.key);
         match require_supported(object).and_then(|()| fates.require_deleted(index)) {
             Ok(()) if quiet == Some(true) => {}
-            Ok(()) => deleted.push(DeletedObject { key, ..Default::default() }),
-            Err(failure) => errors.push(listed_error(key, &failure.into())),
+            Ok(()) => deleted.push(key),
+            Err(failure) => errors.push((key, S3Error::from(failure))),
         }
     }
-    let outcome = DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() };
-    Ok(passed.reply(reply::long_xml(call, objects.iter().map(|it| it.key.len()).sum(), outcome).await?))
+    let text_bytes = objects.iter().map(|it| it.key.len()).sum();
+    let outcome = reply::long_xml(call, text_bytes, "DeleteResult", |xml| {
+        xml.each("Deleted", deleted, |xml, key| {
+            xml.field("Key", key);
+        });
+        xml.each("Error", errors, |xml, (key, error)| {
+            xml.field("Code", error.code.name()).field("Key", key).field("Message", error.message);
+        });
+    });
+    Ok(passed.reply(outcome.await?))
 }
 
 /// The keys of a batch whose conditions have failed.
@@ -174,18 +226,12 @@ impl Indices {
     }
 }
 
-fn require_supported(object: &ObjectIdentifier) -> Result<()> {
-    let names_a_version = object.version_id.as_ref().is_some_and(|version| version != "null");
-    if names_a_version || object.size.is_some() || object.last_modified_time.is_some() {
+fn require_supported(object: &Listed) -> Result<()> {
+    if object.has_other_conditions {
         refuse!(NotImplemented, "a deletion can depend only on an ETag");
     }
     if object.key.len() > MAX_KEY_BYTES {
         refuse!(KeyTooLongError, "a key is limited to {MAX_KEY_BYTES} bytes");
     }
     Ok(())
-}
-
-fn listed_error(key: Option<String>, error: &S3Error) -> Error {
-    let (code, message) = (Some(error.code().as_str().into()), error.message().map(String::from));
-    Error { code, key, message, version_id: None }
 }

@@ -1,6 +1,6 @@
 //! Signatures: who made a request, and for how long it holds.
 //!
-//! `s3s` can check them too, but only against the host's clock, and by a reading of the request that it keeps to
+//! The `s3s` library can check them too, but only against the host's clock, and by a reading of the request that it keeps to
 //! itself. Here a signature is checked with no clock, and its [`Validity`] is judged later, on the ledger's time.
 
 mod coverage;

@@ -4,30 +4,54 @@
 //! **runners** take tasks and poll them. The runners are tasks of the runtime, one fewer than its worker threads. So
 //! the runtime's own queues stay short whatever the load, and one thread is always left for the rest of the host.
 
+mod credit;
+mod flood;
+#[cfg(test)]
+mod interleavings;
 mod long;
+mod overdue;
 mod queue;
 
 use std::{
     cell::Cell,
     future::poll_fn,
     mem,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     task::{Context, Poll, Wake, Waker},
     time::Duration,
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use keelbox_machine::{QueueLock, in_crew};
+#[cfg(not(test))]
+use keelbox_machine::QueueLock;
+use keelbox_machine::in_crew;
+#[cfg(not(test))]
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
-    task::{JoinHandle, coop::consume_budget, yield_now},
+    task::{
+        JoinHandle,
+        coop::{consume_budget, has_budget_remaining},
+        yield_now,
+    },
     time::Instant,
 };
 
-pub(crate) use self::long::Lane;
-pub use self::long::{Length, LongTurn};
-use self::queue::{Age, Queue};
+pub use self::flood::is_flooded;
+#[cfg(test)]
+use self::interleavings::{Mutex, Mutex as QueueLock};
+pub(crate) use self::{credit::Credit, long::Lane};
+use self::{
+    credit::Terms,
+    flood::{Flood, IS_FLOODED},
+    overdue::{Claim, Visit},
+    queue::{Age, Place, Queue, Turn},
+};
+pub use self::{
+    long::{Length, LongTurn},
+    overdue::{Leeway, OVERDUE, claim_overdue_turn, take_leeway, woken},
+    queue::Rush,
+};
 use crate::{Panicked, Share, contain, lobby::Source};
 
 /// How long a task runs before [`pause`] lets others in.
@@ -41,23 +65,54 @@ const POLLS_PER_SLICE: usize = 4;
 /// Enough for a handshake and a login. A task goes ahead of its tenant's older ones for so long, so that a new
 /// connection does not wait behind strangers who keep trying.
 const YOUNG_POLLS: u32 = 16;
+/// A task that gets less than one of so many parts of a thread [is crowded](is_crowded). Fewer empty full sockets within a second or two.
+const CROWD: usize = 8;
 
 thread_local! {
     /// When the slice that this thread is running began.
     static SLICE_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
-    /// The task that this thread is running has done more than a login would.
-    static HAS_GROWN_OLD: Cell<bool> = const { Cell::new(false) };
+    /// The task that this thread is running is to count as polled so often.
+    static NEW_AGE: Cell<Option<u32>> = const { Cell::new(None) };
+    static IS_CROWDED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the host is overloaded, and the running task gets only a small part of a thread. Another tenant counts as one rival,
+/// however many tasks it has.
+pub fn is_crowded() -> bool {
+    IS_CROWDED.get()
+}
+
+/// The running task has waited, outside the scheduler, in an overloaded line of so many for one thread.
+pub fn note_crowd(crowd: usize) {
+    if crowd >= CROWD && SLICE_BEGAN.get().is_some() {
+        IS_CROWDED.set(true);
+    }
 }
 
 /// The running task no longer goes ahead of older ones.
 pub(crate) fn grow_old() {
-    HAS_GROWN_OLD.set(true);
+    NEW_AGE.set(Some(YOUNG_POLLS));
+}
+
+fn is_slice_over() -> bool {
+    SLICE_BEGAN.get().is_some_and(|began| {
+        began.elapsed() > if overdue::is_overdue() { overdue::SHORT_SLICE } else { SLICE }
+    })
 }
 
 /// Lets other tasks run if this one has used up its slice. Call it often in a long loop: it is nearly free.
 pub async fn pause() {
-    if SLICE_BEGAN.get().is_some_and(|began| began.elapsed() > SLICE) {
+    if is_slice_over() {
         grow_old();
+        yield_now().await;
+    }
+}
+
+/// [`pause`] for a task that does what others of its tenant's have spent their turns to hand it. It lets other tenants in, and
+/// stays ahead of its own tenant's older tasks.
+pub async fn pause_in_front() {
+    if is_slice_over() {
+        NEW_AGE.set(Some(0));
         yield_now().await;
     }
 }
@@ -85,38 +140,59 @@ impl State {
 impl Processor {
     /// Starts the runners on the current runtime.
     pub fn start(workers: usize) -> Self {
-        let state = State { ready: Some(Queue::new()), idle: Vec::new(), is_one_coming: false };
+        let state = State { ready: Some(Queue::new(Instant::now())), idle: Vec::new(), is_one_coming: false };
         let processor = Self(Arc::new(QueueLock::new(state)));
-        for _ in 0..(workers - 1).max(1) {
-            let runner =
-                Runner { processor: processor.clone(), used_nanos: 0, busy: Duration::ZERO, is_idle: false };
+        let runners = (workers - 1).max(1);
+        for _ in 0..runners {
+            let mut runner = Runner::new(&processor);
+            runner.least_crowd = CROWD * runners;
             tokio::spawn(in_crew(runner.run()));
         }
         processor
     }
 
     /// Returns the runner to wake.
-    fn push(&self, payer: &Share, task: Arc<Task>, age: Age) -> Option<Waker> {
+    fn push(
+        &self,
+        payer: &Share,
+        task: Arc<Task>,
+        at: (Age, Option<Place>),
+        claim: Option<Claim>,
+    ) -> Option<Waker> {
+        let now = Instant::now();
         let mut state = self.0.lock();
-        state.ready.as_mut()?.push(payer, task, age);
+        state.ready.as_mut()?.push_at(payer, task, at, claim.map(|claim| claim.due(now)), now);
         state.call_runner()
     }
 }
 
 struct Runner {
     processor: Processor,
-    /// The time of the tenant whose task it ran last.
-    used_nanos: u64,
+    /// The last turn, until it is counted: who pays, how long it took, its weight and its terms.
+    last: Option<(Share, Duration, u64, Terms)>,
     /// How long it has run since it last gave its thread up.
     busy: Duration,
     is_idle: bool,
+    least_crowd: usize,
+    flood: Flood,
 }
 
 impl Runner {
+    fn new(processor: &Processor) -> Self {
+        Self {
+            processor: processor.clone(),
+            last: None,
+            busy: Duration::ZERO,
+            is_idle: false,
+            least_crowd: CROWD,
+            flood: Flood::default(),
+        }
+    }
+
     async fn run(mut self) {
         loop {
             match poll_fn(|context| self.poll_next(context)).await {
-                Some((task, weight)) => task.run(&mut self, weight),
+                Some(turn) => self.give(turn).await,
                 None => yield_now().await,
             }
             // The tasks spend this runner's budget, and can do nothing once it is gone.
@@ -124,11 +200,33 @@ impl Runner {
         }
     }
 
-    /// The next task and its weight, or `None` if there is one and this runner should yield first.
-    fn poll_next(&mut self, context: &Context) -> Poll<Option<(Arc<Task>, u64)>> {
+    /// Runs a task until it waits, or its turn is over. Between two slices the host's own tasks may have the thread.
+    async fn give(&mut self, Turn { task, woken, weight, terms, crowd, tenants }: Turn<Arc<Task>>) {
+        let (mut took, is_flooded) = (Duration::ZERO, self.flood.note(tenants >= self.least_crowd));
+        let place = if let Terms::Overdue(place) = terms { Some(place) } else { None };
+        while let Some(slice) =
+            task.run_slice((woken, place.is_some()), crowd >= self.least_crowd, is_flooded)
+        {
+            (took, self.busy) = (took + slice.took, self.busy + slice.took);
+            // It was stopped, and did not stop of its own accord.
+            let was_cut_off = slice.took > SLICE || !has_budget_remaining();
+            if !(was_cut_off && slice.may_go_on && took < terms.length() && task.take_wake()) {
+                self.last = Some((slice.payer, took, weight, terms));
+                return task.end_turn(place);
+            }
+            self.busy = Duration::ZERO;
+            yield_now().await;
+        }
+    }
+
+    /// The next turn, or `None` if there is one and this runner should yield first.
+    fn poll_next(&mut self, context: &Context) -> Poll<Option<Turn<Arc<Task>>>> {
+        let (last, now) = (self.last.take(), Instant::now());
         let mut state = self.processor.0.lock();
         let State { ready: Some(ready), idle, is_one_coming } = &mut *state else { return Poll::Pending };
-        ready.note_ran(self.used_nanos);
+        if let Some((payer, took, weight, terms)) = &last {
+            ready.note_ran(payer, *took, *weight, *terms, now);
+        }
         if mem::take(&mut self.is_idle) {
             // The runtime may poll a task that nobody has woken.
             idle.retain(|runner| !runner.will_wake(context.waker()));
@@ -142,7 +240,7 @@ impl Runner {
             self.busy = Duration::ZERO;
             return Poll::Ready(None);
         }
-        let (next, called) = (ready.pop_weighted(), state.call_runner());
+        let (next, called) = (ready.pop(now), state.call_runner());
         drop(state);
         called.into_iter().for_each(Waker::wake);
         Poll::Ready(next)
@@ -178,6 +276,7 @@ struct Standing {
     stage: Stage,
     payer: Share,
     polls: u32,
+    claim: Option<Claim>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -189,15 +288,30 @@ enum Stage {
     WokenWhileRunning,
 }
 
+struct Slice {
+    payer: Share,
+    took: Duration,
+    /// The task has not ended, and has the same payer.
+    may_go_on: bool,
+}
+
 impl Task {
-    /// Gives it one slice, and counts the time.
-    fn run(self: Arc<Self>, runner: &mut Runner, weight: u64) {
+    /// `None` if it has been dropped. Until [`Task::end_turn`], waking it does not queue it.
+    fn run_slice(
+        self: &Arc<Self>,
+        (woken, is_overdue): (Instant, bool),
+        is_crowded: bool,
+        is_flooded: bool,
+    ) -> Option<Slice> {
         let mut held = self.work.lock();
-        let Some(work) = &mut *held else { return };
+        let work = held.as_mut()?;
         self.standing.lock().stage = Stage::Running;
         let (began, waker) = (Instant::now(), Waker::from(self.clone()));
         SLICE_BEGAN.set(Some(began));
-        HAS_GROWN_OLD.set(false);
+        NEW_AGE.set(None);
+        IS_CROWDED.set(is_crowded);
+        IS_FLOODED.set(is_flooded);
+        Visit::begin(woken, is_overdue);
         let mut poll = || work.future.poll_unpin(&mut Context::from_waker(&waker)).is_ready();
         let mut is_over = poll();
         for _ in 1..POLLS_PER_SLICE {
@@ -207,25 +321,56 @@ impl Task {
             is_over = poll();
         }
         SLICE_BEGAN.set(None);
-        let took = began.elapsed();
-        let nanos = took.as_nanos() as u64 / weight;
-        runner.used_nanos = work.payer.0.used_nanos.fetch_add(nanos, Relaxed) + nanos;
+        IS_CROWDED.set(false);
+        IS_FLOODED.set(false);
+        let (took, payer, visit) = (began.elapsed(), work.payer.clone(), Visit::end());
         let next_payer = (work.next_payer)(&work.payer).inspect(|next| work.payer = next.clone());
         held.take_if(|_| is_over);
         drop(held);
 
+        let may_go_on = !is_over && next_payer.is_none();
         let mut standing = self.standing.lock();
         if let Some(next) = next_payer {
             standing.payer = next;
         }
-        runner.busy += took;
-        standing.polls = if HAS_GROWN_OLD.get() { YOUNG_POLLS } else { standing.polls.saturating_add(1) };
-        let was_woken = standing.stage == Stage::WokenWhileRunning;
-        standing.stage = if is_over { Stage::Queued } else { Stage::Asleep };
-        drop(standing);
-        if was_woken {
-            self.wake();
+        standing.polls = NEW_AGE.get().unwrap_or(standing.polls.saturating_add(1));
+        standing.claim = visit.claim;
+        if is_over {
+            standing.stage = Stage::Queued;
+        } else if visit.was_held_back {
+            standing.stage = Stage::WokenWhileRunning;
         }
+        Some(Slice { payer, took, may_go_on })
+    }
+
+    /// It goes back to its `place`, if it has one and has been woken.
+    fn end_turn(self: Arc<Self>, place: Option<Place>) {
+        let mut standing = self.standing.lock();
+        let stage = standing.stage;
+        if stage != Stage::Queued {
+            standing.stage = Stage::Asleep;
+        }
+        drop(standing);
+        if stage == Stage::WokenWhileRunning {
+            self.wake_at(place);
+        }
+    }
+
+    fn wake_at(self: &Arc<Self>, place: Option<Place>) {
+        let mut standing = self.standing.lock();
+        match standing.stage {
+            Stage::Asleep => standing.stage = Stage::Queued,
+            Stage::Running => {
+                standing.stage = Stage::WokenWhileRunning;
+                return;
+            }
+            Stage::Queued | Stage::WokenWhileRunning => return,
+        }
+        let age = if standing.polls < YOUNG_POLLS { Age::Young } else { Age::Old(self.source) };
+        let processor = &standing.payer.0.host.processor;
+        let runner = processor.push(&standing.payer, self.clone(), (age, place), standing.claim);
+        drop(standing);
+        runner.into_iter().for_each(Waker::wake);
     }
 
     /// Whether it has been woken since its last poll began. The caller must then poll it again.
@@ -240,19 +385,7 @@ impl Wake for Task {
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        let mut standing = self.standing.lock();
-        match standing.stage {
-            Stage::Asleep => standing.stage = Stage::Queued,
-            Stage::Running => {
-                standing.stage = Stage::WokenWhileRunning;
-                return;
-            }
-            Stage::Queued | Stage::WokenWhileRunning => return,
-        }
-        let age = if standing.polls < YOUNG_POLLS { Age::Young } else { Age::Old(self.source) };
-        let runner = standing.payer.0.host.processor.push(&standing.payer, self.clone(), age);
-        drop(standing);
-        runner.into_iter().for_each(Waker::wake);
+        self.wake_at(None);
     }
 }
 
@@ -293,7 +426,7 @@ where
     let payer = next_payer(payer).unwrap_or_else(|| payer.clone());
     let task = Arc::new(Task {
         source,
-        standing: Mutex::new(Standing { stage: Stage::Asleep, payer: payer.clone(), polls: 0 }),
+        standing: Mutex::new(Standing { stage: Stage::Asleep, payer: payer.clone(), polls: 0, claim: None }),
         work: Mutex::new(Some(Work { future: future.boxed(), payer, next_payer: Box::new(next_payer) })),
     });
     task.clone().wake();

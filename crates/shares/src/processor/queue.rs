@@ -1,11 +1,20 @@
-//! The order in which tasks that are ready get the processor: the tenant that has had the least time goes first.
+//! The order in which tasks that are ready get the processor: that of their arrival while a backlog is young and their tenants
+//! have [credit](super::credit), and otherwise the tenant that has had the least time goes first. Up to a third of the time goes to
+//! tasks that are [overdue](super::overdue).
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::atomic::Ordering::Relaxed,
+    time::Duration,
 };
 
-use super::SLICE;
+use tokio::time::Instant;
+
+use super::{
+    SLICE,
+    credit::{Calm, IsFairest, Terms},
+    overdue::{CATCH_UP, LONGEST_REST, PARTS},
+};
 use crate::{
     Share,
     lobby::{Lobby, Source},
@@ -13,6 +22,26 @@ use crate::{
 
 /// While both kinds wait, an old task gets one of this many turns. It may hold a lock that a tenant needs.
 const TURNS_PER_OLD: u32 = 8;
+
+/// A host whose queue has not been empty for this long is overloaded.
+const OVERLOAD: Duration = Duration::from_secs(1);
+/// The most that the time between two turns counts towards that, so that a pause of the host does not.
+const OVERLOAD_STEP: Duration = Duration::from_millis(20);
+
+/// For how long a queue has had work without a break, and until when.
+pub struct Rush(Duration, Instant);
+
+impl Rush {
+    pub fn begin(now: Instant) -> Self {
+        Self(Duration::ZERO, now)
+    }
+
+    /// Call it at each turn. Says whether it has become an overload.
+    pub fn go_on(&mut self, now: Instant) -> bool {
+        *self = Self(self.0 + OVERLOAD_STEP.min(now - self.1), now.max(self.1));
+        self.0 >= OVERLOAD
+    }
+}
 
 /// Where a task waits among its tenant's others.
 #[derive(Clone, Copy)]
@@ -22,29 +51,61 @@ pub(super) enum Age {
     Old(Source),
 }
 
+/// The number of the arrival with which a task began to wait for a proper turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Place(u64);
+
+struct Entry<T> {
+    task: T,
+    place: Place,
+    woken: Instant,
+    /// When it is overdue, if it can be.
+    due: Option<Instant>,
+}
+
 pub(super) struct Queue<T> {
-    /// The time of the tenant served last. One that has been idle starts from here, so it cannot save time up.
+    /// The least time of any tenant that has lately waited. One that has been idle starts from here, so it cannot save time up.
     clock_nanos: u64,
-    /// The tenants that have tasks waiting, by their time when it was last looked at, and their ids.
-    order: BTreeMap<(u64, u64), Box<Waiting<T>>>,
-    /// The time under which each of those tenants is in `order`.
-    noted: BTreeMap<u64, u64>,
+    /// The tenants that have tasks waiting, by their ids.
+    waiting: BTreeMap<u64, Box<Waiting<T>>>,
+    /// Their noted times, and their ids.
+    by_time: BTreeSet<(u64, u64)>,
+    /// Those that may have credit, by the number of their first arrival.
+    by_arrival: BTreeMap<u64, u64>,
+    arrivals: u64,
+    calm: Calm,
+    /// When a tenant last left.
+    emptied: Instant,
+    rush: Rush,
+    /// There is no overdue turn before this.
+    rests_until: Instant,
+    /// Every other overdue turn goes to the task that has been overdue for longest. The rest go to the tenants in rotation, so that one
+    /// with thousands of tasks holds up no other.
+    is_in_rotation: bool,
+    /// The least id that is next in that.
+    next_overdue: u64,
 }
 
 /// One tenant's waiting tasks. It has at least one.
 struct Waiting<T> {
     share: Share,
-    young: VecDeque<T>,
-    old: VecDeque<T>,
+    /// Its time when that was last looked at.
+    noted_nanos: u64,
+    /// A number and a time for each task. Whichever task goes next takes the first.
+    arrivals: VecDeque<(u64, Instant)>,
+    young: VecDeque<Entry<T>>,
+    old: VecDeque<Entry<T>>,
     /// The old ones, if the tenant is all the strangers.
-    strangers: Lobby<T>,
+    strangers: Lobby<Entry<T>>,
     turns: u32,
 }
 
 impl<T> Waiting<T> {
-    fn new(share: &Share) -> Self {
+    fn new(share: &Share, noted_nanos: u64) -> Self {
         Self {
             share: share.clone(),
+            noted_nanos,
+            arrivals: VecDeque::new(),
             young: VecDeque::new(),
             old: VecDeque::new(),
             strangers: Lobby::new(usize::MAX),
@@ -52,71 +113,199 @@ impl<T> Waiting<T> {
         }
     }
 
-    fn pop(&mut self) -> Option<T> {
+    /// Since when a task has been overdue for longest, and where it is.
+    fn most_overdue(&self, now: Instant) -> Option<(Instant, usize)> {
+        let dues = self.young.iter().chain(&self.old).enumerate().filter_map(|(at, it)| Some((it.due?, at)));
+        dues.min().filter(|(due, _)| *due <= now)
+    }
+
+    fn remove(&mut self, at: usize) -> Option<Entry<T>> {
+        match at.checked_sub(self.young.len()) {
+            Some(at) => self.old.remove(at),
+            None => self.young.remove(at),
+        }
+    }
+
+    fn pop(&mut self) -> Option<Entry<T>> {
         self.turns = (self.turns + 1) % TURNS_PER_OLD;
         let young = if self.turns == 0 { None } else { self.young.pop_front() };
         let old = || self.old.pop_front().or_else(|| Some(self.strangers.pop()?.1));
         young.or_else(old).or_else(|| self.young.pop_front())
     }
+}
 
-    fn is_empty(&self) -> bool {
-        self.young.is_empty() && self.old.is_empty() && self.strangers.is_empty()
-    }
+/// A task that has got a runner.
+pub(super) struct Turn<T> {
+    pub task: T,
+    pub woken: Instant,
+    /// Its time counts for this much less.
+    pub weight: u64,
+    pub terms: Terms,
+    /// If the host is overloaded, the task gets about one of so many turns. Otherwise this is 0.
+    pub crowd: usize,
+    /// If it is, so many tenants are waiting. Otherwise this is 0.
+    pub tenants: usize,
 }
 
 impl<T> Queue<T> {
-    pub fn new() -> Self {
-        Self { clock_nanos: 0, order: BTreeMap::new(), noted: BTreeMap::new() }
+    pub fn new(now: Instant) -> Self {
+        Self {
+            clock_nanos: 0,
+            waiting: BTreeMap::new(),
+            by_time: BTreeSet::new(),
+            by_arrival: BTreeMap::new(),
+            arrivals: 0,
+            calm: Calm::default(),
+            emptied: now,
+            rush: Rush::begin(now),
+            rests_until: now,
+            is_in_rotation: false,
+            next_overdue: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.order.is_empty()
+        self.waiting.is_empty()
     }
 
-    /// A young task goes ahead of most of its tenant's others.
-    pub fn push(&mut self, share: &Share, task: T, age: Age) {
-        let noted = *self.noted.entry(share.0.id).or_insert_with(|| {
+    #[cfg(test)]
+    fn push(&mut self, share: &Share, task: T, age: Age, now: Instant) {
+        self.push_at(share, task, (age, None), None, now);
+    }
+
+    /// A young task goes ahead of most of its tenant's others. It goes behind those of its age, unless it has kept a `place`.
+    pub fn push_at(
+        &mut self,
+        share: &Share,
+        task: T,
+        (age, place): (Age, Option<Place>),
+        due: Option<Instant>,
+        now: Instant,
+    ) {
+        if self.is_empty() {
+            self.calm.0 += now - self.emptied;
+            self.rush = Rush::begin(now);
+        }
+        self.arrivals += 1;
+        let waiting = self.waiting.entry(share.0.id).or_insert_with(|| {
             // A slice behind the clock, so that a quiet tenant goes ahead of all the busy ones.
             let floor = self.clock_nanos.saturating_sub(SLICE.as_nanos() as u64);
-            share.0.used_nanos.fetch_max(floor, Relaxed).max(floor)
+            let noted_nanos = share.0.used_nanos.fetch_max(floor, Relaxed).max(floor);
+            self.by_time.insert((noted_nanos, share.0.id));
+            if !share.0.is_strangers {
+                self.by_arrival.insert(self.arrivals, share.0.id);
+            }
+            Box::new(Waiting::new(share, noted_nanos))
         });
-        let waiting = self.order.entry((noted, share.0.id)).or_insert_with(|| Box::new(Waiting::new(share)));
-        match age {
-            Age::Young => waiting.young.push_back(task),
-            Age::Old(source) if share.0.is_strangers => waiting.strangers.push(source, task),
-            Age::Old(_) => waiting.old.push_back(task),
+        waiting.arrivals.push_back((self.arrivals, now));
+        let due = due.filter(|_| !share.0.is_strangers);
+        let entry = Entry { task, place: place.unwrap_or(Place(self.arrivals)), woken: now, due };
+        let line = match age {
+            Age::Young => &mut waiting.young,
+            Age::Old(source) if share.0.is_strangers => return waiting.strangers.push(source, entry),
+            Age::Old(_) => &mut waiting.old,
+        };
+        match place {
+            Some(place) => line.insert(line.partition_point(|it| it.place < place), entry),
+            None => line.push_back(entry),
         }
     }
 
-    /// The longest-waiting task of the tenant that has had the least time, and its weight: its time counts for that much
-    /// less. Any tenant's client may be behind a new connection, so those weigh as much as all the waiting tenants.
-    pub fn pop_weighted(&mut self) -> Option<(T, u64)> {
-        let rivals = self.order.len().saturating_sub(1).max(1) as u64;
+    pub fn pop(&mut self, now: Instant) -> Option<Turn<T>> {
+        let (id, Entry { task, woken, .. }, terms, weight) =
+            self.pop_overdue(now).or_else(|| self.pop_in_turn(now))?;
+        let tenants = if self.rush.go_on(now) { self.waiting.len() } else { 0 };
+        let waiting = self.waiting.get_mut(&id)?;
+        let crowd = tenants * waiting.arrivals.len();
+        let (number, _) = waiting.arrivals.pop_front()?;
+        let may_have_credit = self.by_arrival.remove(&number).is_some();
+        if let Some(&(next, _)) = waiting.arrivals.front() {
+            self.by_arrival.extend(may_have_credit.then_some((next, id)));
+        } else {
+            self.by_time.remove(&(waiting.noted_nanos, id));
+            self.waiting.remove(&id);
+            self.emptied = now;
+        }
+        Some(Turn { task, woken, weight, terms, crowd, tenants })
+    }
+
+    /// A task, with its tenant's id, its terms and its weight.
+    fn pop_overdue(&mut self, now: Instant) -> Option<(u64, Entry<T>, Terms, u64)> {
+        if now < self.rests_until {
+            return None;
+        }
+        let (before, after) =
+            (self.waiting.range(..self.next_overdue), self.waiting.range(self.next_overdue..));
+        let mut overdue =
+            after.chain(before).filter_map(|(id, waiting)| Some((waiting.most_overdue(now)?, *id)));
+        let Some(((_, at), id)) = (if self.is_in_rotation { overdue.next() } else { overdue.min() }) else {
+            self.rests_until = now + LONGEST_REST;
+            return None;
+        };
+        if self.is_in_rotation {
+            self.next_overdue = id + 1;
+        }
+        self.is_in_rotation = !self.is_in_rotation;
+        let entry = self.waiting.get_mut(&id)?.remove(at)?;
+        let terms = Terms::Overdue(entry.place);
+        Some((id, entry, terms, 1))
+    }
+
+    fn pop_in_turn(&mut self, now: Instant) -> Option<(u64, Entry<T>, Terms, u64)> {
+        let fairest = self.fairest()?;
+        let (number, came) = self.waiting[&fairest].arrivals[0];
+        let first = self.first_with_credit(number);
+        let terms = Terms::choose(now - came, first.map(|id| IsFairest(id == fairest)));
+        let id = first.filter(|_| terms != Terms::Fair).unwrap_or(fairest);
+
+        // Any tenant's client may be behind a new connection, so those weigh as much as all the waiting tenants.
+        let rivals = self.waiting.len().saturating_sub(1).max(1) as u64;
+        let waiting = self.waiting.get_mut(&id)?;
+        let weight = if waiting.share.0.is_strangers && !waiting.young.is_empty() { rivals } else { 1 };
+        Some((id, waiting.pop()?, terms, weight))
+    }
+
+    /// The tenant that has had the least time.
+    fn fairest(&mut self) -> Option<u64> {
         loop {
-            let runner_up = self.order.keys().nth(1).map(|&(noted, _)| noted);
-            let mut first = self.order.first_entry()?;
-            let (id, used) = (first.key().1, first.get().share.0.used_nanos.load(Relaxed));
-            if runner_up.is_some_and(|runner_up| runner_up < used) {
-                let overtaken = first.remove();
-                self.order.insert((used, id), overtaken);
-                self.noted.insert(id, used);
-                continue;
+            let mut order = self.by_time.iter().copied();
+            let ((noted, id), runner_up) = (order.next()?, order.next());
+            let waiting = self.waiting.get_mut(&id)?;
+            let used = waiting.share.0.used_nanos.load(Relaxed);
+            if runner_up.is_none_or(|(runner_up, _)| used <= runner_up) {
+                self.clock_nanos = self.clock_nanos.max(used);
+                return Some(id);
             }
-            self.clock_nanos = self.clock_nanos.max(used);
-            let waiting = first.get_mut();
-            let weight = if waiting.share.0.is_strangers && !waiting.young.is_empty() { rivals } else { 1 };
-            let task = waiting.pop();
-            if waiting.is_empty() {
-                first.remove();
-                self.noted.remove(&id);
-            }
-            return task.map(|task| (task, weight));
+            self.by_time.remove(&(noted, id));
+            self.by_time.insert((used, id));
+            waiting.noted_nanos = used;
         }
     }
 
-    /// Notes that a tenant's task has run. Time that nobody else wanted is not held against the tenant.
-    pub fn note_ran(&mut self, used_nanos: u64) {
-        if self.order.is_empty() {
+    /// The tenant with credit whose task came first, if that was no later than the arrival with this number.
+    fn first_with_credit(&mut self, latest: u64) -> Option<u64> {
+        loop {
+            let first = self.by_arrival.first_entry().filter(|first| *first.key() <= latest)?;
+            if self.waiting[first.get()].share.0.credit.is_left(self.calm) {
+                return Some(*first.get());
+            }
+            // It gets none back while it waits.
+            first.remove();
+        }
+    }
+
+    /// Counts a turn that has ended `now` against the tenant. Time that nobody else wanted is not held against it. Nor is an overdue
+    /// turn, or those could use up its share, and leave it no proper one.
+    pub fn note_ran(&mut self, share: &Share, took: Duration, weight: u64, terms: Terms, now: Instant) {
+        if matches!(terms, Terms::Overdue(_)) {
+            let unused = (now - self.rests_until).saturating_sub(took + CATCH_UP);
+            self.rests_until = (self.rests_until + unused + took * PARTS).min(now + LONGEST_REST);
+            return;
+        }
+        let nanos = took.as_nanos() as u64 / weight;
+        let used_nanos = share.0.used_nanos.fetch_add(nanos, Relaxed) + nanos;
+        share.0.credit.spend(terms.price(took), self.calm);
+        if self.is_empty() {
             self.clock_nanos = self.clock_nanos.max(used_nanos);
         }
     }
@@ -125,11 +314,30 @@ impl<T> Queue<T> {
 #[cfg(test)]
 mod tests {
     use keelbox_machine::Machine;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
 
     use super::*;
-    use crate::Shares;
+    use crate::{
+        Shares,
+        processor::credit::{LONG_TURN, PATIENCE},
+    };
 
-    impl<T> Queue<T> {
+    /// A queue whose backlog is no longer young.
+    struct Flooded<T>(Queue<T>, Instant);
+
+    impl<T> Flooded<T> {
+        fn new() -> Self {
+            Self(Queue::new(Instant::now()), Instant::now())
+        }
+
+        fn push(&mut self, share: &Share, task: T, age: Age) {
+            self.0.push(share, task, age, self.1);
+        }
+
+        fn pop_weighted(&mut self) -> Option<(T, u64)> {
+            self.0.pop(self.1 + PATIENCE).map(|turn| (turn.task, turn.weight))
+        }
+
         fn pop(&mut self) -> Option<T> {
             self.pop_weighted().map(|(task, _)| task)
         }
@@ -146,7 +354,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_quiet_tenant_goes_ahead_of_a_thousand_tasks_of_a_busy_one() {
-        let ([busy, quiet], mut queue) = (tenants(), Queue::new());
+        let ([busy, quiet], mut queue) = (tenants(), Flooded::new());
         (0..1000).for_each(|task| queue.push(&busy, task, old()));
         queue.push(&quiet, 1000, old());
         busy.0.used_nanos.fetch_add(1000, Relaxed);
@@ -156,7 +364,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_new_connection_goes_ahead_of_strangers_who_keep_trying() {
-        let ([strangers, _], mut queue) = (tenants(), Queue::new());
+        let ([strangers, _], mut queue) = (tenants(), Flooded::new());
         (0..1000).for_each(|_| queue.push(&strangers, "old", old()));
         queue.push(&strangers, "new", Age::Young);
         assert_eq!(queue.pop(), Some("new"));
@@ -165,7 +373,7 @@ mod tests {
     #[tokio::test]
     async fn an_old_stranger_gets_its_turn_whatever_another_source_sends() {
         let (strangers, mut queue) =
-            (Shares::new(Machine::os(), 1 << 20).0.strangers_share.clone(), Queue::new());
+            (Shares::new(Machine::os(), 1 << 20).0.strangers_share.clone(), Flooded::new());
         let [crowd, other] = [9, 3].map(|last| Age::Old(Source::new(Some([127, 0, 0, last].into()))));
         for age in [Age::Young, crowd] {
             (0..1000).for_each(|_| queue.push(&strangers, "crowd", age));
@@ -176,7 +384,7 @@ mod tests {
 
     #[tokio::test]
     async fn new_connections_get_half_the_time_however_many_tenants_are_busy() {
-        let (shares, mut queue) = (Shares::new(Machine::os(), 1 << 20), Queue::new());
+        let (shares, mut queue) = (Shares::new(Machine::os(), 1 << 20), Flooded::new());
         let mut all = vec![shares.0.strangers_share.clone()];
         all.extend((0..10).map(|number| shares.of(&number.to_string())));
         all.iter().enumerate().for_each(|(index, share)| queue.push(share, index, Age::Young));
@@ -192,9 +400,8 @@ mod tests {
 
     #[tokio::test]
     async fn time_that_nobody_else_wanted_is_not_held_against_a_tenant() {
-        let ([early, late], mut queue) = (tenants(), Queue::new());
-        early.0.used_nanos.fetch_add(60_000_000_000, Relaxed);
-        queue.note_ran(60_000_000_000);
+        let ([early, late], mut queue) = (tenants(), Flooded::new());
+        queue.0.note_ran(&early, Duration::from_secs(60), 1, Terms::Fair, queue.1);
         queue.push(&late, "late", old());
         queue.push(&early, "early", old());
         late.0.used_nanos.fetch_add(2 * SLICE.as_nanos() as u64, Relaxed);
@@ -203,7 +410,7 @@ mod tests {
 
     #[tokio::test]
     async fn busy_tenants_get_equal_time_whatever_their_tasks_take() {
-        let (tenants, mut queue) = (tenants(), Queue::new());
+        let (tenants, mut queue) = (tenants(), Flooded::new());
         let mut polls = [0, 0];
         (0..20).for_each(|task| queue.push(&tenants[task % 2], task % 2, old()));
         for _ in 0..1100 {
@@ -213,5 +420,92 @@ mod tests {
             queue.push(&tenants[tenant], tenant, old());
         }
         assert_eq!(polls, [1000, 100]);
+    }
+
+    #[tokio::test]
+    async fn a_young_backlog_is_served_in_order_of_arrival() {
+        let ([busy, quiet], now) = (tenants(), Instant::now());
+        let mut queue = Queue::new(now);
+        [&busy, &busy, &quiet, &busy]
+            .into_iter()
+            .zip(0..)
+            .for_each(|(it, task)| queue.push(it, task, old(), now));
+        busy.0.used_nanos.fetch_add(1_000_000, Relaxed);
+        let turns = std::iter::from_fn(|| queue.pop(now + PATIENCE / 2));
+        assert!(turns.map(|turn| (turn.task, turn.terms.length())).eq((0..4).map(|task| (task, LONG_TURN))));
+    }
+
+    /// One runner serves a quiet tenant, beside floods of `flood` that come after calms of up to 100 ms. Returns the quiet
+    /// one's waits, in order of length.
+    fn waits_beside_floods(seed: u64, loud_tenants: usize, flood: Duration) -> Vec<Duration> {
+        const TASKS: u32 = 40;
+        let (shares, mut random) = (Shares::new(Machine::os(), 1 << 20), StdRng::seed_from_u64(seed));
+        let all: Vec<_> = (0..=loud_tenants).map(|number| shares.of(&number.to_string())).collect();
+        let (mut now, mut waits) = (Instant::now(), Vec::new());
+        let mut queue = Queue::new(now);
+        for _ in 0..300 {
+            now += Duration::from_millis(random.random_range(1..100));
+            let (ends, mut due) = (now + flood, Some(now));
+            (0..TASKS).for_each(|_| {
+                let tenant = random.random_range(1..=loud_tenants);
+                queue.push(&all[tenant], (tenant, now), old(), now);
+            });
+            loop {
+                if let Some(came) = due.take_if(|due| *due <= now && now < ends) {
+                    queue.push(&all[0], (0, came), old(), came);
+                }
+                let Some(Turn { task: (tenant, came), weight, terms, .. }) = queue.pop(now) else { break };
+                let took = if tenant == 0 { SLICE / 10 } else { terms.length().max(SLICE) };
+                if tenant == 0 {
+                    waits.push(now - came);
+                    due = Some(now + Duration::from_micros(random.random_range(20_000..30_000)));
+                } else if now < ends {
+                    queue.push(&all[tenant], (tenant, now), old(), now + took);
+                }
+                now += took;
+                queue.note_ran(&all[tenant], took, weight, terms, now);
+            }
+        }
+        waits.sort();
+        waits
+    }
+
+    #[tokio::test]
+    async fn short_floods_delay_a_neighbour_little_and_seldom() {
+        for seed in 0..8 {
+            let flood = Duration::from_millis(50 + 20 * seed);
+            for loud_tenants in [1, 30] {
+                let waits = waits_beside_floods(seed, loud_tenants, flood);
+                assert!(waits[waits.len() - 1] <= PATIENCE + 2 * LONG_TURN, "{seed}: {:?}", waits.last());
+                // One tenant's credit lasts for a few turns of each flood.
+                assert!(
+                    loud_tenants > 1 || waits[waits.len() / 2] <= 2 * SLICE,
+                    "{seed}: {:?}",
+                    waits[waits.len() / 2]
+                );
+            }
+        }
+    }
+
+    /// The crowds that a tenant with one task and a tenant with 99 are in, after so many turns that are so far apart.
+    fn crowds(turns: u32, apart: Duration) -> [usize; 2] {
+        let (shares, mut now, mut crowds) = (Shares::new(Machine::os(), 1 << 30), Instant::now(), [0; 2]);
+        let (tenants, mut queue) = ([shares.of("one"), shares.of("many")], Queue::new(now));
+        (0..100).for_each(|task| queue.push(&tenants[task.min(1)], task.min(1), Age::Young, now));
+        for _ in 0..turns {
+            now += apart;
+            let Turn { task, weight, terms, crowd, .. } = queue.pop(now).unwrap();
+            crowds[task] = crowd;
+            queue.note_ran(&tenants[task], SLICE, weight, terms, now);
+            queue.push(&tenants[task], task, Age::Young, now);
+        }
+        crowds
+    }
+
+    #[tokio::test]
+    async fn a_neighbours_tasks_are_one_rival_and_neither_a_burst_nor_a_pause_is_an_overload() {
+        assert_eq!(crowds(4000, SLICE), [2, 2 * 99]);
+        assert_eq!(crowds(1000, SLICE), [0, 0]);
+        assert_eq!(crowds(10, 10 * OVERLOAD), [0, 0]);
     }
 }

@@ -21,7 +21,7 @@ use keelbox_chain::SegmentId;
 use keelbox_machine::{File, Open};
 use tokio::time::Instant;
 
-use super::{Chunk, Folder};
+use super::{Chunk, Faults, Folder};
 use crate::{Error, kept::Kept, store::unless_absent};
 
 /// A shorter chunk is copied onto the one before, so that many commits take one write.
@@ -81,6 +81,8 @@ pub(super) struct Buffer {
     synced: Mark,
     /// The newest commit that has been written ahead of its sync.
     written: Mark,
+    /// So many of `closed` have been put for the next sync, which counts on that unless the folder has had a fault since.
+    started: Option<(usize, Faults)>,
     /// The newest commit that has been dropped for lack of room.
     dropped: Mark,
     /// Since when the folder has been trying to write the buffer back.
@@ -254,6 +256,35 @@ impl Folder {
         machine.blocking(move || (self.write_back(), turn).0).await
     }
 
+    /// The same for all that is buffered now, so that another process on this disk finds it.
+    pub async fn sync_buffer(self) -> Result<(), Error> {
+        let mark = self.0.buffer.lock().taken;
+        self.sync_to(mark).await
+    }
+
+    /// Puts the buffer and has the disk start on it, so that a [`sync_to`](Self::sync_to) soon after has little to wait
+    /// for. It leaves a failure, and a disk that is short of room, for that to deal with.
+    pub(crate) async fn start_write_back(self) {
+        let turn = self.0.turn.clone().lock_owned().await;
+        let machine = self.store().machine.clone();
+        let start = move || {
+            let _writing_back = self.0.writing_back.lock();
+            let (faults, mut buffer) = (self.faults(), self.0.buffer.lock());
+            if buffer.failure.is_some() || buffer.started.is_some() || !buffer.large.is_empty() {
+                return;
+            }
+            buffer.writing_since = Some(Instant::now());
+            let chunks = buffer.close().to_vec();
+            drop(buffer);
+            let is_put = !self.store().headroom.is_full() && self.put_all(&chunks, false).is_ok();
+            self.start_sync();
+            let mut buffer = self.0.buffer.lock();
+            (buffer.started, buffer.writing_since) = (is_put.then_some((chunks.len(), faults)), None);
+            drop(turn);
+        };
+        machine.blocking(start).await;
+    }
+
     /// Whether its sync may be put off. An only copy is kept current, since it is what an operator would back up.
     pub(crate) fn may_lag(&self) -> bool {
         let buffer = self.0.buffer.lock();
@@ -284,13 +315,18 @@ impl Folder {
     /// Blocking. False if the buffer does not simply continue its files.
     fn append_buffer(&self) -> io::Result<bool> {
         let _writing_back = self.0.writing_back.lock();
-        let (chunks, mark) = {
+        let (chunks, mark, own) = {
             let mut buffer = self.0.buffer.lock();
             buffer.writing_since = Some(Instant::now());
-            (buffer.close().to_vec(), buffer.taken)
+            (buffer.close().to_vec(), buffer.taken, buffer.own.clone())
         };
         for run in chunks.chunk_by(|a, b| (a.segment, a.end()) == (b.segment, b.offset)) {
-            let Some(file) = self.existing(run[0].segment)? else { return Ok(false) };
+            let file = match self.existing(run[0].segment)? {
+                Some(file) => file,
+                // No note can speak of a segment that this process has begun and never synced.
+                None if run[0].offset == 0 && own.contains(&run[0].segment) => self.create(run[0].segment)?,
+                None => return Ok(false),
+            };
             let size = file.size()?;
             if size < run[0].offset {
                 return Ok(false);
@@ -305,16 +341,17 @@ impl Folder {
     /// Blocking. Writes and syncs the buffer, and then empties it.
     pub(crate) fn write_back(&self) -> Result<(), Error> {
         let _writing_back = self.0.writing_back.lock();
-        let (chunks, mark, may_use_ballast) = {
+        let (chunks, mark, may_use_ballast, started) = {
             let mut buffer = self.0.buffer.lock();
             buffer.writing_since = Some(Instant::now());
-            (buffer.close().to_vec(), buffer.taken, buffer.large.iter().all(|large| large.may_use_ballast))
+            let may_use_ballast = buffer.large.iter().all(|large| large.may_use_ballast);
+            (buffer.close().to_vec(), buffer.taken, may_use_ballast, buffer.started.take())
         };
         let mut written =
-            if chunks.is_empty() { Ok(()) } else { self.write_and_sync(&chunks, may_use_ballast) };
+            if chunks.is_empty() { Ok(()) } else { self.write_and_sync(&chunks, may_use_ballast, started) };
         if may_use_ballast && written == Err(Error::DiskFull) {
             // The disk had filled unseen, or another write took the room that was made for this one.
-            written = self.write_and_sync(&chunks, may_use_ballast);
+            written = self.write_and_sync(&chunks, may_use_ballast, None);
         }
         let mut buffer = self.0.buffer.lock();
         buffer.writing_since = None;
@@ -327,8 +364,27 @@ impl Folder {
         Ok(())
     }
 
-    fn write_and_sync(&self, chunks: &[Chunk], may_use_ballast: bool) -> Result<(), Error> {
-        let (headroom, failed_syncs) = (&self.store().headroom, self.failed_syncs());
+    fn write_and_sync(
+        &self,
+        chunks: &[Chunk],
+        may_use_ballast: bool,
+        started: Option<(usize, Faults)>,
+    ) -> Result<(), Error> {
+        // In this order, so that a sync which fails at any time after the start shows in one or the other.
+        let (failed_syncs, faults) = (self.failed_syncs(), self.faults());
+        let put = started.filter(|(_, then)| *then == faults).map_or(0, |(count, _)| count);
+        if put < chunks.len() {
+            self.put_all(&chunks[put..], may_use_ballast)?;
+        }
+        self.sync_written()?;
+        if self.failed_syncs() != failed_syncs {
+            return Err(Error::Io("another sync of the folder has failed meanwhile".into()));
+        }
+        Ok(())
+    }
+
+    fn put_all(&self, chunks: &[Chunk], may_use_ballast: bool) -> Result<(), Error> {
+        let headroom = &self.store().headroom;
         // After a replay or a failure, the files may have most of the bytes already.
         let bytes = if headroom.is_full() { self.growth_bytes(chunks)? } else { total_bytes(chunks) };
         if may_use_ballast {
@@ -344,10 +400,6 @@ impl Folder {
             let write = || self.write(chunk, own.contains(&chunk.segment), has_other_copies);
             let written = if may_use_ballast { self.insist(chunk, write) } else { write() };
             written.map_err(|error| headroom.explain(error))?;
-        }
-        self.sync_written()?;
-        if self.failed_syncs() != failed_syncs {
-            return Err(Error::Io("another sync of the folder has failed meanwhile".into()));
         }
         Ok(())
     }
@@ -376,6 +428,7 @@ impl Folder {
         }
         self.0.holdings.lock().note_fault();
         let mut buffer = self.0.buffer.lock();
+        buffer.started = None;
         for Large { mark, chunks, .. } in mem::take(&mut buffer.large) {
             buffer.dropped = mark;
             for chunk in chunks {
@@ -396,7 +449,7 @@ impl Folder {
         buffer.close();
         let (gone, kept) =
             mem::take(&mut buffer.closed).into_iter().partition::<Vec<_>, _>(|it| is_gone(it.segment));
-        buffer.closed = kept;
+        (buffer.closed, buffer.started) = (kept, None);
         buffer.large.retain(|large| !large.chunks.iter().all(|chunk| is_gone(chunk.segment)));
         buffer.own.retain(|&segment| !is_gone(segment));
         self.release(&mut buffer, total_bytes(&gone));
@@ -514,3 +567,6 @@ fn within(start: u64, run: &[u8], offset: u64, len: usize) -> Option<&[u8]> {
 fn total_bytes(chunks: &[Chunk]) -> u64 {
     chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum()
 }
+
+#[cfg(test)]
+mod tests;

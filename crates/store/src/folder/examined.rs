@@ -31,6 +31,12 @@ pub struct Unexamined {
     account: Account,
 }
 
+impl Unexamined {
+    pub fn bytes(&self) -> u64 {
+        self.account.len
+    }
+}
+
 impl Store {
     /// Makes every segment unexamined. No I/O.
     pub fn examine_afresh(&self) {
@@ -47,8 +53,7 @@ impl Folder {
         let unread = BTreeSet::from_iter(files.iter().filter_map(|it| names::parse_unread(self.0.id, it)));
         segments.extend(files.iter().filter_map(|it| names::parse_segment(self.0.id, it)));
         for &segment in segments.union(&unread).filter(|it| !it.is_of_restore()) {
-            // The buffer first: bytes leave it only once they are in the file.
-            let len = self.buffered_end(segment).max(self.file_size(segment)?);
+            let len = self.furthest_end(segment)?;
             let has_unread_file = unread.contains(&segment);
             if has_unread_file || len.is_some_and(|len| !self.accounts_for(segment, len)) {
                 found.push(Unexamined {
@@ -59,6 +64,12 @@ impl Folder {
             }
         }
         Ok(found)
+    }
+
+    /// Where a segment's last bytes end, in its file or the buffer, whatever gaps lie before them.
+    pub fn furthest_end(&self, segment: SegmentId) -> io::Result<Option<u64>> {
+        // The buffer first: bytes leave it only once they are in the file.
+        Ok(self.buffered_end(segment).max(self.file_size(segment)?))
     }
 
     pub(super) fn accounts_for(&self, segment: SegmentId, len: u64) -> bool {

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::{Chunk, Extent, Folder, names};
 use crate::{
     Error,
-    blocks::{read_exact, write_over},
+    blocks::{read_exact, sync_together, write_over},
     store::unless_absent,
 };
 
@@ -172,7 +172,9 @@ impl Folder {
             let has_new_names = holdings.unsynced.keys().any(|&segment| holdings.len(segment) == 0);
             (mem::take(&mut holdings.unsynced), has_new_names)
         };
-        let mut result = unsynced.values().try_for_each(|put| put.file.sync());
+        let bytes = |put: &Unsynced| put.ranges.iter().map(|range| range.end - range.start).sum::<u64>();
+        let files = Vec::from_iter(unsynced.values().map(|put| (&put.file, bytes(put))));
+        let mut result = sync_together(files, |file| file.start_sync(), |file| file.sync());
         if has_new_names {
             result = result.and_then(|()| self.sync_names());
         }
@@ -191,6 +193,12 @@ impl Folder {
         drop((holdings, syncing));
         self.note_if_due();
         Ok(())
+    }
+
+    /// Has the disk start on what has been put.
+    pub(super) fn start_sync(&self) {
+        let files = Vec::from_iter(self.0.holdings.lock().unsynced.values().map(|put| put.file.clone()));
+        files.iter().for_each(|file| file.start_sync());
     }
 
     /// A count that changes whenever a sync fails, and so may have lost what anybody had put. No I/O.
@@ -431,7 +439,7 @@ impl Folder {
     }
 
     fn mac(&self, body: &[u8]) -> blake3::Hash {
-        blake3::keyed_hash(&self.0.key.derive("keelbox holdings note v1", &[]), body)
+        blake3::keyed_hash(&self.keys().derive("keelbox holdings note v1", &[]), body)
     }
 
     fn write_note(&self) -> io::Result<()> {

@@ -7,6 +7,7 @@ mod aside;
 mod buffer;
 pub(crate) mod examined;
 mod holdings;
+mod loans;
 pub mod names;
 mod scrub;
 mod unread;
@@ -19,7 +20,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelbox_chain::{SegmentId, TenantId, TenantName};
+use keelbox_chain::{KeyId, SegmentId, TenantId, TenantName};
 use keelbox_machine::{File, Open};
 use keelbox_seal::TenantKey;
 use parking_lot::Mutex;
@@ -28,9 +29,10 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     aside::SetAside,
     examined::Unexamined,
+    loans::Loan,
     scrub::{ScrubCursor, Scrubbed},
 };
-use self::{buffer::Buffer, examined::Accounts, holdings::Holdings};
+use self::{buffer::Buffer, examined::Accounts, holdings::Holdings, loans::Loans};
 pub use self::{
     buffer::{Buffered, Mark},
     holdings::Faults,
@@ -65,7 +67,8 @@ pub(crate) struct Shared {
     store: Arc<store::Shared>,
     name: TenantName,
     id: TenantId,
-    key: TenantKey,
+    /// Those of every handle that has been made.
+    keys: Mutex<TenantKey>,
     dir: PathBuf,
     /// Tells the folders of one process apart.
     serial: usize,
@@ -76,6 +79,7 @@ pub(crate) struct Shared {
     turn: Arc<tokio::sync::Mutex<()>>,
     holdings: Mutex<Holdings>,
     accounts: Mutex<Accounts>,
+    loans: Mutex<Loans>,
     /// Held while a segment's name is looked up or taken away, so that our own removal never looks like a loss.
     naming: Mutex<()>,
     /// Held through a whole sync, so that a second caller waits for the bytes that the first one took.
@@ -110,11 +114,12 @@ impl Folder {
             store,
             name: name.clone(),
             id,
-            key: key.clone(),
+            keys: Mutex::new(key.clone()),
             buffer: Mutex::default(),
             writing_back: Mutex::default(),
             turn: Arc::default(),
             holdings: Mutex::default(),
+            loans: Mutex::default(),
             naming: Mutex::default(),
             syncing: Mutex::default(),
             noting: Mutex::default(),
@@ -229,6 +234,7 @@ impl Folder {
     }
 
     pub fn remove(&self, segments: &[SegmentId]) -> Result<(), Error> {
+        self.open_loans(segments);
         self.unbuffer(|segment| segments.contains(&segment));
         for &segment in segments {
             let _naming = self.0.naming.lock();
@@ -261,8 +267,25 @@ impl Folder {
         &self.0.store
     }
 
+    /// From now on it reads under these keys too.
+    pub(crate) fn learn(&self, key: &TenantKey) {
+        let is_news = self.0.keys.lock().learn(key);
+        if is_news {
+            *self.0.last_cipher.lock() = None;
+        }
+    }
+
+    fn keys(&self) -> TenantKey {
+        self.0.keys.lock().clone()
+    }
+
+    /// No I/O. See [`TenantKey::id_for`].
+    pub fn key_id_for(&self, segment: SegmentId) -> Option<KeyId> {
+        self.keys().id_for(&segment)
+    }
+
     pub fn new_cipher(&self, segment: SegmentId) -> Cipher {
-        Cipher::new(&self.0.key.segment_key(&segment))
+        Cipher::new(&self.keys().segment_key(&segment))
     }
 
     pub fn cipher(&self, segment: SegmentId) -> Arc<Cipher> {

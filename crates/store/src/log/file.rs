@@ -76,7 +76,8 @@ fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok,
 
 pub(super) struct LogFile {
     pub path: PathBuf,
-    file_bytes: u64,
+    /// Its length, all of which a replay reads.
+    pub file_bytes: u64,
     epoch: Epoch,
     /// Where the next record goes, or 0 if the epoch has none yet.
     pub used_bytes: u64,
@@ -161,10 +162,13 @@ impl LogFile {
     }
 
     /// Blocking. Starts a new epoch, once the folders have all that this one held. False if the file should go
-    /// instead: it is broken, or takes space that an idle host has no use for.
+    /// instead: it is broken, or far longer than the host has had use for.
     pub fn reuse(&mut self, store: &Store) -> bool {
         if self.is_broken() || self.used_bytes == 0 {
             return !self.is_broken() && self.file_bytes == 0;
+        }
+        if self.file_bytes > 4 * (self.used_bytes + store.config().log_step_bytes()) {
+            return false;
         }
         (self.epoch, self.used_bytes) = (checked(store.machine().random()), 0);
         // Unsynced: replaying old records would be needless, but never wrong.

@@ -10,6 +10,7 @@
 //!
 //! Nothing here waits for a folder while it holds the log, so a folder that hangs or fails holds up no other.
 
+mod due;
 mod file;
 mod lag;
 mod names;
@@ -19,7 +20,7 @@ mod replay;
 mod rotation;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io,
     ops::Range,
     path::{Path, PathBuf},
@@ -38,7 +39,7 @@ use keelbox_machine::{
     Append, Load, Overlap,
     planted::{self, Bug},
 };
-use keelbox_seal::FleetKey;
+use keelbox_seal::Keyring;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot},
@@ -64,6 +65,8 @@ const MAX_CLOSED_FILES: usize = 5;
 const MAX_LINGER: Duration = Duration::from_millis(4);
 /// What a commit takes in a record besides its bytes, at most.
 const ENTRY_BYTES: u64 = 512;
+/// That much of it is for the sealed key, which each rekey makes longer.
+const SEALED_KEY_BYTES: usize = 90;
 
 /// A commit for the log, with the sealed key that lets a replay authenticate it without the ledger.
 pub(crate) struct Write {
@@ -131,7 +134,7 @@ pub struct Log(Arc<Shared>);
 
 struct Shared {
     store: Store,
-    keys: FleetKey,
+    keys: Keyring,
     /// Starts the name of each file that this process writes or has replayed.
     run: RunId,
     queue: Mutex<Queue<Batch>>,
@@ -154,7 +157,7 @@ struct Shared {
 
 impl Log {
     /// No I/O. [`Log::run`] must be running for files to be given back.
-    pub fn new(store: Store, keys: FleetKey, run: RunId) -> Self {
+    pub fn new(store: Store, keys: Keyring, run: RunId) -> Self {
         Self(Arc::new(Shared {
             store,
             keys,
@@ -293,6 +296,9 @@ impl Shared {
         let written = self.write_record(batches.iter().flat_map(|batch| batch.writes.iter()));
         let synced = async { written?.sync(self.store.machine(), &append).await }.await;
         *self.last_append.lock() = self.lag_since(began, load);
+        if synced.is_ok() {
+            self.store.budget().note_append(began);
+        }
         let mut stats = self.stats.lock();
         match &synced {
             Ok(bytes) => (stats.syncs, stats.written_bytes) = (stats.syncs + 1, stats.written_bytes + bytes),
@@ -330,10 +336,11 @@ impl Shared {
         if file.is_broken() || file.used_bytes > 2 * self.file_bytes() {
             return Err(io::Error::other("its file is broken or full"));
         }
-        let (mut entries, mut named) = (Vec::new(), BTreeSet::new());
+        let (mut entries, mut named) = (Vec::new(), BTreeMap::new());
         for Write { buffered, sealed_key } in writes {
             let (id, name): (TenantId, &TenantName) = (buffered.folder.id(), buffered.folder.name());
-            if named.insert(id) {
+            // The commits of two generations may be under different keys.
+            if named.insert(id, sealed_key) != Some(sealed_key) {
                 entries.push(Entry::Tenant { id, name: name.clone(), sealed_key });
             }
             let chunks = buffered.chunks().iter();
@@ -356,6 +363,6 @@ impl Write {
     pub const MAX_BATCH_BYTES: u64 = MAX_RECORD_BYTES as u64 / 4;
 
     pub fn record_bytes(&self) -> u64 {
-        self.buffered.bytes() + ENTRY_BYTES
+        self.buffered.bytes() + ENTRY_BYTES + self.sealed_key.len().saturating_sub(SEALED_KEY_BYTES) as u64
     }
 }

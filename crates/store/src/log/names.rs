@@ -8,13 +8,13 @@
 
 use keelbox_chain::RunId;
 use keelbox_machine::Machine;
-use keelbox_seal::FleetKey;
+use keelbox_seal::Keyring;
 
-pub(super) fn fresh(machine: &Machine, run: RunId, keys: &FleetKey) -> String {
+pub(super) fn fresh(machine: &Machine, run: RunId, keys: &Keyring) -> String {
     format!("{run}-{:016x}.{}.log", u64::from_le_bytes(machine.random()), keys.mark())
 }
 
-pub(super) fn fresh_for_copy(machine: &Machine, run: RunId, keys: &FleetKey) -> String {
+pub(super) fn fresh_for_copy(machine: &Machine, run: RunId, keys: &Keyring) -> String {
     fresh(machine, run, keys).replacen('.', ".copy.", 1)
 }
 
@@ -26,7 +26,7 @@ pub(super) fn is_of_copy(name: &str) -> bool {
 }
 
 /// Whether a name is of this fleet, if it names one.
-pub(super) fn is_own(name: &str, keys: &FleetKey) -> Option<bool> {
+pub(super) fn is_own(name: &str, keys: &Keyring) -> Option<bool> {
     let (_, fleet) = name.strip_suffix(".log")?.rsplit_once('.')?;
     // An operator may give a copy any name.
     let (own, is_hex) = (keys.mark(), fleet.bytes().all(|digit| digit.is_ascii_hexdigit()));

@@ -6,6 +6,9 @@
 //! An operator may be copying a file in while it is replayed. A copy can stand still for any time, and have its full
 //! length from the start, so nothing in it shows that it is whole. But it is only made for a tenant that lacks bytes. So a
 //! file that may be one is kept for as long as any tenant does, and is replayed again whenever it has changed.
+//!
+//! Another host's file is *locked* while it has commits of tenants whose keys this host lacks. It is kept whole, and is replayed
+//! again whenever one of those keys has come.
 
 use std::{
     collections::BTreeMap,
@@ -21,8 +24,11 @@ use std::{
 
 use bytes::Bytes;
 use keelbox_chain::{RunId, TenantId, TenantName};
-use keelbox_machine::{File, Open, is_bad_block};
-use keelbox_seal::FleetKey;
+use keelbox_machine::{
+    File, Open, is_bad_block,
+    planted::{self, Bug},
+};
+use keelbox_seal::Keyring;
 use tokio::{
     sync::{Mutex, SetOnce},
     time::Instant,
@@ -55,6 +61,9 @@ pub(super) struct Found {
     digest: Option<blake3::Hash>,
 }
 
+/// The tenants that a locked file has yet to give, by their sealed keys.
+type Locked = BTreeMap<(TenantId, Vec<u8>), TenantName>;
+
 #[derive(Default)]
 pub(super) struct Replays {
     /// Held through a replay.
@@ -63,6 +72,7 @@ pub(super) struct Replays {
     is_complete: AtomicBool,
     has_unread: AtomicBool,
     lacked_at: parking_lot::Mutex<Option<Instant>>,
+    locked: parking_lot::Mutex<BTreeMap<PathBuf, Locked>>,
 }
 
 impl Replays {
@@ -125,7 +135,7 @@ impl Log {
     }
 
     /// Blocking. Whether this fleet has a file in the log on a disk. Changes nothing.
-    pub fn is_of_fleet(store: &Store, keys: &FleetKey) -> bool {
+    pub fn is_of_fleet(store: &Store, keys: &Keyring) -> bool {
         let names = store.machine().disk.list(&store.disk_dir().join(DIR)).unwrap_or_default();
         names.iter().any(|name| names::is_own(name, keys) == Some(true))
     }
@@ -162,7 +172,17 @@ impl Log {
 
     /// Whether the last replay has left anything unread, even a bad block. Any tenant may have commits there.
     pub fn has_unread(&self) -> bool {
-        self.0.replays.has_unread.load(Relaxed)
+        self.0.replays.has_unread.load(Relaxed) || self.has_unlocked()
+    }
+
+    /// Whether a key has come that opens more of a locked file.
+    pub fn has_unlocked(&self) -> bool {
+        self.0.replays.locked.lock().values().any(|it| self.0.opens_more_of(it))
+    }
+
+    /// The tenants that have commits in locked files.
+    pub fn locked(&self) -> BTreeMap<TenantId, TenantName> {
+        self.0.replays.locked.lock().values().flatten().map(|((id, _), name)| (*id, name.clone())).collect()
     }
 
     /// Blocking. Leaves a disk as a process that started on it soon would: with its log in its folders.
@@ -179,6 +199,10 @@ impl Log {
 }
 
 impl Shared {
+    fn opens_more_of(&self, locked: &Locked) -> bool {
+        locked.keys().any(|(id, sealed_key)| self.keys.unseal_key(*id, sealed_key).is_ok())
+    }
+
     /// Blocking. False if the disk failed or a clone took a file first, so that a file may hold bytes which no folder has.
     fn replay(&self, unread: &mut Vec<UnreadFile>) -> bool {
         let (machine, run, mut is_complete) = (self.store.machine(), self.run.to_string(), true);
@@ -206,6 +230,12 @@ impl Shared {
                 let _ = self.store.sync_dir(&dir);
             }
         }
+        for (path, tenants) in self.replays.locked.lock().iter() {
+            if self.opens_more_of(tenants) {
+                unread.retain(|file| file.path != *path);
+                unread.push(UnreadFile { path: path.clone(), unreadable: Vec::new() });
+            }
+        }
         for mut file in mem::take(unread) {
             let outcome = self.replay_file(&mut file);
             let is_kept = match &outcome {
@@ -213,6 +243,9 @@ impl Shared {
                 Err(error) => error.kind() != ErrorKind::NotFound && !is_final(error),
             };
             if let Err(error) = outcome {
+                if !is_kept {
+                    self.replays.locked.lock().remove(&file.path);
+                }
                 note(&file.path, error);
             }
             unread.extend(is_kept.then_some(file));
@@ -228,7 +261,14 @@ impl Shared {
             Some(errors) if !errors.is_empty() => errors,
             _ => {
                 let (mut owed, found) = (Owed::default(), self.look_at(path, &*file)?);
-                let reading = self.buffer_all(&*file, &mut owed)?;
+                let (reading, locked) = self.buffer_all(&*file, &mut owed)?;
+                let is_locked = !locked.is_empty() && !planted::is_on(Bug::UnnamedCopyIsNeedless);
+                if is_locked {
+                    tracing::warn!(file = ?path, tenants = locked.len(), "a log file is kept, since it has tenants whose keys this host lacks");
+                    self.replays.locked.lock().insert(path.clone(), locked);
+                } else {
+                    self.replays.locked.lock().remove(path);
+                }
                 if reading.damaged_places > 0 {
                     self.stats.lock().damaged_places += reading.damaged_places;
                     let (places, bad_blocks) = (reading.damaged_places, reading.unreadable.len());
@@ -236,7 +276,12 @@ impl Shared {
                 }
                 let errors;
                 (*unreadable, errors) = reading.unreadable.into_iter().unzip();
-                let replayed = (!unreadable.is_empty()).then_some(reading.records);
+                // Nothing of a locked file is erased, since one record has many tenants.
+                let replayed = if is_locked {
+                    Some(Vec::new())
+                } else {
+                    (!unreadable.is_empty()).then_some(reading.records)
+                };
                 self.closed.lock().push(Closed {
                     path: path.clone(),
                     replayed,
@@ -283,24 +328,36 @@ impl Shared {
         has_changed
     }
 
-    fn buffer_all(&self, file: &dyn File, owed: &mut Owed) -> io::Result<Reading> {
+    fn buffer_all(&self, file: &dyn File, owed: &mut Owed) -> io::Result<(Reading, Locked)> {
         // A damaged record may give a tenant a wrong name, so the folders are told apart by both.
-        let mut folders = BTreeMap::<(TenantId, TenantName), Folder>::new();
-        let mut named = BTreeMap::new();
+        let mut folders = BTreeMap::<(TenantId, TenantName), (Folder, Vec<u8>)>::new();
+        let (mut named, mut locked) = (BTreeMap::new(), Locked::new());
+        let has =
+            |locked: &Locked, id| locked.range((id, Vec::new())..).next().is_some_and(|(it, _)| it.0 == id);
         let mut take = |entry: Entry| match entry {
             Entry::Tenant { id, name, sealed_key } => {
-                let folder = folders.get(&(id, name.clone())).cloned().or_else(|| {
-                    let folder = self.store.folder(&name, id, &self.keys.unseal_key(id, sealed_key).ok()?);
-                    folders.insert((id, name), folder.clone());
-                    Some(folder)
-                });
-                folder.map(|folder| named.insert(id, folder)).is_some()
+                let tenant = (id, name);
+                // A later entry may have a later key.
+                if folders.get(&tenant).is_none_or(|(_, last)| last != sealed_key) {
+                    match self.keys.unseal_key(id, sealed_key) {
+                        Ok(key) => {
+                            let folder = self.store.folder(&tenant.1, id, &key);
+                            folders.insert(tenant.clone(), (folder, sealed_key.to_vec()));
+                        }
+                        Err(keelbox_seal::Error::NoBox) => {
+                            drop(locked.insert((id, sealed_key.to_vec()), tenant.1.clone()))
+                        }
+                        Err(_) => {}
+                    }
+                }
+                folders.get(&tenant).map(|(folder, _)| named.insert(id, folder.clone())).is_some()
+                    || has(&locked, id)
             }
             Entry::Chunk { id, segment, offset, bytes } => {
                 let chunk = Chunk { segment, offset, bytes: Bytes::copy_from_slice(bytes) };
                 // A torn record was never acknowledged.
                 let buffered = named.get(&id).and_then(|folder: &Folder| folder.accept_replayed(chunk).ok());
-                buffered.inspect(|buffered| owed.add(buffered)).is_some()
+                buffered.inspect(|buffered| owed.add(buffered)).is_some() || has(&locked, id)
             }
         };
         let mut damaged_records = 0;
@@ -309,7 +366,7 @@ impl Shared {
             damaged_records += u64::from(failures > 0);
         })?;
         reading.damaged_places += damaged_records;
-        Ok(reading)
+        Ok((reading, locked))
     }
 }
 

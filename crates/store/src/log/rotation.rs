@@ -1,8 +1,9 @@
 //! Moving the log on to its next file, syncing the folders behind it, and giving files back.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::identity,
+    future::ready,
     mem,
     sync::{
         Arc,
@@ -11,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use keelbox_machine::{
     Open,
     planted::{self, Bug},
@@ -21,19 +22,27 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use super::{Closed, Current, INTERVAL, Log, Shared, file::LogFile, reader};
+use super::{
+    Closed, Current, INTERVAL, Log, Shared,
+    due::{self, Debt, MOST_WAITING_FILES},
+    file::LogFile,
+    reader,
+};
 use crate::{Folder, folder::Mark};
 
 /// Folders that are synced at once, when the pace asks for more than one at a time can do.
 const FOLDERS_AT_ONCE: usize = 8;
-/// Folders that are begun together, so that they share a wake-up and a commit of the filesystem's journal.
+/// Folders that are begun together, so that they share a wake-up.
 const FOLDERS_IN_STEP: usize = 4;
 /// A folder that takes longer than this gives its place to the next.
 const FOLDER_TURN: Duration = Duration::from_millis(250);
 /// The share of a file's time, or of its bytes, in which the folders of the one before are synced.
 const SWEEP_SHARE: f64 = 0.75;
-/// Where syncs are put off, each folder is synced in one sweep of this many.
-const ROUNDS: usize = 4;
+/// Folders that are all written before any is synced, so that one commit of the filesystem's journal does for them.
+const FOLDERS_TOGETHER: usize = 32;
+/// What the files that wait for their folders may add to a replay, in halves of a full file: 96 MiB.
+const WAITING_HALF_FILES: u64 = 3;
+const MOST_SPARES: usize = 3;
 /// The files that wait meanwhile take room, so that is done only on a disk with room for this many.
 const AMPLE_FILES: u64 = 32;
 
@@ -65,18 +74,18 @@ impl Log {
     /// Replays what earlier processes left, and then keeps the folders close behind the log, for good.
     pub async fn run(self) {
         let (log, machine) = (&self.0, self.0.store.machine());
-        let (mut spare, mut rotated) = (None, Instant::now());
+        let (mut spares, mut rotated) = (Vec::new(), Instant::now());
         self.replay().await;
-        log.sweep(None, false).await;
-        for round in 0.. {
+        log.sweep(false, false).await;
+        loop {
             let shared = log.clone();
-            spare = machine.blocking(move || shared.give_back(spare)).await;
+            spares = machine.blocking(move || shared.give_back(spares)).await;
             let _ = timeout_at(rotated + INTERVAL, log.hurry.notified()).await;
-            let (shared, next) = (log.clone(), spare.take());
+            let (shared, next) = (log.clone(), spares.pop());
             let is_busy = machine.blocking(move || shared.rotate(next)).await;
             rotated = Instant::now();
             if !planted::is_on(Bug::LogReusedBeforeFolderSync) {
-                log.sweep(Some(round), is_busy).await;
+                log.sweep(true, is_busy).await;
             }
             if !self.is_replayed() {
                 self.replay().await;
@@ -88,7 +97,7 @@ impl Log {
     pub async fn empty(&self) {
         let (log, machine) = (self.0.clone(), self.0.store.machine());
         machine.blocking(move || log.rotate(None)).await;
-        let syncs = stream::iter(self.0.owing()).map(|(folder, mark)| folder.sync_to(mark));
+        let syncs = stream::iter(self.0.owing()).map(|(folder, mark, _)| folder.sync_to(mark));
         syncs.buffer_unordered(4 * FOLDERS_AT_ONCE).for_each(async |_| ()).await;
         let log = self.0.clone();
         machine.blocking(move || log.take_settled().iter().for_each(|closed| log.remove(closed))).await;
@@ -114,63 +123,83 @@ impl Shared {
         had_records
     }
 
-    fn owing(&self) -> Vec<(Folder, Mark)> {
+    /// Each folder that the closed files wait for, with its last mark there and the [age](Debt::age) of its first.
+    fn owing(&self) -> Vec<(Folder, Mark, usize)> {
         let mut owing = BTreeMap::new();
-        for closed in self.closed.lock().iter() {
-            for (serial, (folder, mark)) in &closed.owed.0 {
-                let (_, last) = owing.entry(*serial).or_insert_with(|| (folder.clone(), *mark));
-                *last = (*mark).max(*last);
+        for (age, closed) in self.closed.lock().iter().rev().enumerate() {
+            for (serial, (folder, mark)) in closed.owed.0.iter().filter(|(_, it)| !it.0.has_synced(it.1)) {
+                let (_, last, first) = owing.entry(*serial).or_insert_with(|| (folder.clone(), *mark, age));
+                (*last, *first) = ((*mark).max(*last), age);
             }
         }
-        owing.into_values().filter(|(folder, mark)| !folder.has_synced(*mark)).collect()
+        owing.into_values().collect()
     }
 
-    /// Whether this sweep may leave most folders unsynced. A folder's sync commits the filesystem's journal, and holds
-    /// up the log's, however few bytes it has. So it pays when many folders each have little.
-    fn puts_off(&self, folders: usize) -> bool {
-        let room = self.store.headroom().room();
-        folders > self.store.config().few_folders()
-            && self.store.buffered_bytes() < self.file_bytes() / 2
-            && room.free_bytes > room.reserve_bytes + AMPLE_FILES * self.file_bytes()
-            // With more, some folder has missed its round.
-            && self.closed.lock().len() <= ROUNDS
-    }
-
-    /// Syncs the folders that the closed files wait for. In a numbered `round` it keeps step with the current file, so
-    /// that the disk sees an even trickle at any load. Only a log that `is_busy` has syncs of its own to spare.
-    async fn sweep(self: &Arc<Self>, round: Option<usize>, is_busy: bool) {
-        let (mut owing, began) = (self.owing(), Instant::now());
-        let thrifty_round = round.filter(|_| is_busy && self.puts_off(owing.len()));
-        let may_wait = |folder: &Folder| {
-            thrifty_round.is_some_and(|round| !(folder.serial() + round).is_multiple_of(ROUNDS))
-                && folder.may_lag()
-        };
-        for closed in self.closed.lock().iter_mut() {
-            closed.is_put_off |= closed.owed.0.values().any(|(folder, _)| may_wait(folder));
+    /// How many of the closed files this sweep may leave waiting. It pays only when there are many `folders`.
+    fn waiting_files(&self, folders: usize) -> usize {
+        let (room, file_bytes, closed) =
+            (self.store.headroom().room(), self.file_bytes(), self.closed.lock());
+        let length = |it: &Closed| it.file.as_ref().map(|file| file.file_bytes);
+        // A file that has been replayed does not wait, and nor does any before it.
+        let lengths = Vec::from_iter(closed.iter().rev().map(|it| length(it).unwrap_or(u64::MAX)));
+        let limit_bytes = file_bytes * WAITING_HALF_FILES / 2;
+        // With more, some folder has missed its turn.
+        let is_behind = closed.len() > MOST_WAITING_FILES + 2
+            || closed.iter().filter_map(length).sum::<u64>() > 2 * limit_bytes;
+        let pays = folders > self.store.config().few_folders();
+        if is_behind || !pays || room.free_bytes <= room.reserve_bytes + AMPLE_FILES * file_bytes {
+            return 0;
         }
-        owing.retain(|(folder, _)| !may_wait(folder) || folder.has_own_to_write());
+        due::waiting_files(&lengths, limit_bytes)
+    }
+
+    /// Syncs the folders that are due, and writes an owner's others. In a round it keeps step with the current file,
+    /// so that the disk sees an even trickle at any load. Only a log that `is_busy` has syncs of its own to spare.
+    async fn sweep(self: &Arc<Self>, is_round: bool, is_busy: bool) {
+        let (owing, began) = (self.owing(), Instant::now());
+        let files = if is_busy { self.waiting_files(owing.len()) } else { 0 };
+        let debt = |(folder, _, age): &(Folder, Mark, usize)| Debt {
+            age: *age,
+            buffered_bytes: folder.buffered_bytes(),
+            may_lag: folder.may_lag(),
+        };
+        let are_due = due::choose(&Vec::from_iter(owing.iter().map(debt)), files, self.file_bytes());
+        let together = if owing.len() > self.store.config().few_folders() { FOLDERS_TOGETHER } else { 1 };
+        let mut owing = Vec::from_iter(owing.into_iter().zip(are_due));
+        let lagging =
+            BTreeSet::from_iter(owing.iter().filter(|it| !it.1).map(|((folder, ..), _)| folder.serial()));
+        for closed in self.closed.lock().iter_mut().rev().take(files) {
+            closed.is_put_off |= closed.owed.0.keys().any(|serial| lagging.contains(serial));
+        }
+        owing.retain(|((folder, ..), is_due)| *is_due || folder.has_own_to_write());
         let count = owing.len() as f64;
-        let pace = |(place, owed): (usize, (Folder, Mark))| async move {
-            if round.is_some() {
+        let pace = |(place, owed)| async move {
+            if is_round {
                 let share = SWEEP_SHARE * (place - place % FOLDERS_IN_STEP) as f64 / count;
                 let filled = self.fill.reach((self.file_bytes() as f64 * share) as u64);
                 let _ = timeout_at(began + INTERVAL.mul_f64(share), filled).await;
             }
             owed
         };
-        let sync = |(folder, mark): (Folder, Mark)| async move {
+        let write = |((folder, mark, _), is_due): ((Folder, Mark, usize), bool)| async move {
             // One that is busy may be hung. One that fails keeps its chunks, and is tried again after the next file.
             if folder.has_synced(mark) || folder.is_busy() {
-                return;
+                return None;
             }
-            if may_wait(&folder) {
+            if !is_due {
                 let _ = timeout(FOLDER_TURN, folder.write_ahead()).await;
-            } else {
-                let _ = timeout(FOLDER_TURN, folder.sync_to(mark)).await;
+                return None;
             }
+            if together > 1 {
+                timeout(FOLDER_TURN, folder.clone().start_write_back()).await.ok()?;
+            }
+            Some((folder, mark))
         };
+        let sync = |(folder, mark): (Folder, Mark)| timeout(FOLDER_TURN, folder.sync_to(mark)).map(drop);
         let paced: Vec<_> = owing.into_iter().enumerate().map(pace).collect();
-        stream::iter(paced).then(identity).for_each_concurrent(FOLDERS_AT_ONCE, sync).await;
+        let written = stream::iter(paced).then(identity).map(write).buffer_unordered(FOLDERS_AT_ONCE);
+        let started = written.filter_map(ready).chunks(together).flat_map(stream::iter);
+        started.boxed().for_each_concurrent(FOLDERS_AT_ONCE, sync).await;
     }
 
     /// Blocking. Takes the files that no folder needs, and that nothing more is being copied into.
@@ -184,21 +213,22 @@ impl Shared {
         settled
     }
 
-    /// Blocking. Removes the files that no folder needs, but for one to use next. An idle host keeps an empty one.
-    fn give_back(&self, mut spare: Option<LogFile>) -> Option<LogFile> {
+    /// Blocking. Removes the files that no folder needs, but for some `spares` to use next. An idle host keeps an empty one.
+    fn give_back(&self, mut spares: Vec<LogFile>) -> Vec<LogFile> {
         let is_full = self.store.headroom().is_full();
         for mut closed in self.take_settled() {
-            let is_kept = |file: &mut LogFile| spare.is_none() && !is_full && file.reuse(&self.store);
-            match closed.file.take_if(is_kept) {
-                Some(file) => spare = Some(file),
+            // Only files that have waited come back unevenly.
+            let has_room = spares.len() < if closed.is_put_off { MOST_SPARES } else { 1 };
+            match closed.file.take_if(|file| has_room && !is_full && file.reuse(&self.store)) {
+                Some(file) => spares.push(file),
                 None => self.remove(&closed),
             }
         }
-        if spare.is_some() || is_full || self.current.lock().file.is_none() {
-            return spare;
+        if spares.is_empty() && !is_full && self.current.lock().file.is_some() {
+            // Made now, so that no commit waits for it.
+            spares.extend(LogFile::create(&self.store, self.fresh_path(&self.dir())));
         }
-        // Made now, so that no commit waits for it.
-        LogFile::create(&self.store, self.fresh_path(&self.dir())).ok()
+        spares
     }
 
     /// Blocking. Removes a settled file, or what has been replayed of it.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 pub(crate) use self::{bookmarks::Bookmarks, turns::Turns};
-use crate::{Folder, ScrubCursor, Scrubbed, frame::MAX_FRAME_BYTES};
+use crate::{Folder, ScrubCursor, Scrubbed, Work, frame::MAX_FRAME_BYTES};
 
 /// One folder's scrub. Owners and mirrors keep the same pace, since one goes on where the other has stopped.
 pub struct Scrub {
@@ -42,7 +42,9 @@ impl Scrub {
         read: impl FnOnce(&mut ScrubCursor) -> Result<Scrubbed, E> + Send + 'static,
     ) -> Result<Scrubbed, E> {
         let (store, folder) = (self.folder.store(), self.folder.clone());
-        let _turn = store.scrub_turns.take(store.bookmarks.begin(folder.id())).await;
+        let mut own_turn = store.scrub_turns.take(store.bookmarks.begin(folder.id())).await;
+        let _turn = store.budget.turn(Work::Scrub).await;
+        own_turn.count_from_now();
         let step = move || {
             let mut cursor = folder.scrubbed_to();
             let outcome = read(&mut cursor);

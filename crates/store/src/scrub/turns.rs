@@ -67,6 +67,11 @@ impl Turns {
 }
 
 impl Turn<'_> {
+    /// It has waited for something else, which took none of the disk's time.
+    pub fn count_from_now(&mut self) {
+        self.began = Some(Instant::now());
+    }
+
     /// Fails with when to try again, unless others are ahead.
     fn begin(&mut self) -> Result<(), Option<Instant>> {
         let (state, now) = (&mut *self.turns.0.lock(), Instant::now());

@@ -129,7 +129,7 @@ fn open(
         is_early: true,
         has_peers: true,
         served: [PORT].into(),
-        succeeds: None,
+        ..Terms::default()
     };
     Volume::open(machine.clone(), login.clone(), terms, Limits::default())
 }
@@ -261,4 +261,24 @@ pub fn outlive_a_key(writes: bool) -> (bool, bool) {
     let was_told = fleet.wait(told).expect("it is answered or lost");
     let logs = fleet.world.spawn(site, read_logs(customers.machine.clone(), login));
     (was_told, !fleet.wait(logs).flatten().expect("the tenant is served")[&Store::Database].is_empty())
+}
+
+/// Under a limit on traffic, a program increments a key, writes a file that takes ten seconds of the limit, and goes on incrementing.
+/// Returns the replies, up to the second that is no error.
+pub fn count_behind_a_slow_file() -> Vec<String> {
+    const BYTES_PER_SECOND: usize = 10_000;
+    let (mut fleet, customers, login) = one_host();
+    crate::stock::limits::set(&mut fleet, 0, BYTES_PER_SECOND as u64);
+    let machine = customers.machine.clone();
+    let counted = fleet.world.spawn(customers.site, async move {
+        let volume = open(&machine, &login, Some("db")).await.ok()?;
+        let (file, mut records) = (File::open(&volume).await?, Records::open(&machine, &volume));
+        let mut replies = vec![records.line("INCR count").await?];
+        file.overwrite(&volume, vec![7; 11 * BYTES_PER_SECOND].into()).await?;
+        while replies.len() < 2 || replies.last()?.starts_with('-') {
+            replies.push(records.line("INCR count").await?);
+        }
+        volume.barrier().await.ok().map(|()| replies)
+    });
+    fleet.wait(counted).flatten().expect("nothing fails")
 }

@@ -59,6 +59,13 @@ impl Records {
         Self(BufReader::new(ours), AbortOnDropHandle::new(tokio::spawn(served)))
     }
 
+    /// For a request whose reply is one line.
+    pub async fn line(&mut self, request: &str) -> Option<String> {
+        self.0.write_all(format!("{request}\r\n").as_bytes()).await.ok()?;
+        let mut line = String::new();
+        self.0.read_line(&mut line).await.ok().map(|_| line.trim_end().into())
+    }
+
     /// The numbers in the reply, or `None` after an error.
     pub async fn call(&mut self, request: &str) -> Option<Vec<u64>> {
         self.0.write_all(format!("{request}\r\n").as_bytes()).await.ok()?;
@@ -93,6 +100,10 @@ impl File {
         };
         let bytes = volume.call(|tree| tree.read(inode, 0, 1 << 20)).await.ok()?.concat();
         Some(Self { inode, entries: bytes.as_chunks().0.iter().copied().map(u64::from_be_bytes).collect() })
+    }
+
+    pub async fn overwrite(&self, volume: &Volume, bytes: Bytes) -> Option<()> {
+        volume.call(|tree| tree.write(self.inode, 0, &bytes)).await.ok().map(drop)
     }
 
     pub async fn append(&mut self, volume: &Volume, entry: u64) -> Option<()> {

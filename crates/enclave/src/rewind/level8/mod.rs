@@ -20,8 +20,8 @@ const REPAIR_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) fn start(env: &Arc<Env>, services: &mut Services) {
     missing::register(env, services);
-    tokio::spawn(roll_call::keep_calling(env.clone()));
-    tokio::spawn(missing::follow_up(env.clone()));
+    env.succession.spawn(roll_call::keep_calling(env.clone()));
+    env.succession.spawn(missing::follow_up(env.clone()));
 }
 
 /// Puts a disputed tenant's refusal off if its next anchor may repair its chain, and returns whether it has.

@@ -54,6 +54,9 @@ pub enum Command {
         /// Where to look up the names' CAA records, in place of this machine's resolver
         #[arg(long, value_name = "ADDRESS", value_parser = caa::parse_server)]
         dns_server: Option<SocketAddr>,
+        // It serves a name whose records cannot be looked up from here. It is off since a host could otherwise get a certificate
+        // of its own, so give it only once you have checked them yourself.
+        // See journal/bugs/B1890-a-host-could-get-its-own-certificate.md.
         /// Install it even if no CAA record stops a host from getting a certificate of its own for the names
         #[arg(long, conflicts_with = "dns_server")]
         skip_caa_check: bool,

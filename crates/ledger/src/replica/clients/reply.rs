@@ -10,7 +10,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 
 use super::{Connection, Pending, REVIEW, Step, Unanswered};
 use crate::{
-    protocol::{Answer, HEARTBEAT, Notice, Read, Tenure, ToClient},
+    protocol::{Answer, HEARTBEAT, Notice, Tenure, ToClient},
     replica::reads,
 };
 
@@ -145,7 +145,7 @@ impl Connection<'_> {
     async fn answers(&self, pending: &mut Pending) -> Option<Vec<Answer>> {
         (&mut pending.written).await;
         let mut _turn = None;
-        if pending.steps.iter().any(|step| matches!(step, Step::Read(Read::Heads { .. }))) {
+        if pending.steps.iter().any(|step| matches!(step, Step::Read(read) if read.is_page_of_heads())) {
             _turn = Some(self.incarnation.group.process.paging.acquire().await);
             tokio::task::yield_now().await;
         }

@@ -15,6 +15,7 @@ use super::{Arrival, Connection, Pending, Step};
 use crate::{
     State, Verdict,
     protocol::{Answer, Batch, FIRST_GROUP, Lane, MAX_PAGE_HEADS, MAX_WRITE_DECREES, Op, Read, Write},
+    state::Chain,
 };
 
 impl Connection<'_> {
@@ -88,6 +89,17 @@ impl Connection<'_> {
             && self.incarnation.administrators().are_authentic(decrees)
     }
 
+    /// An anchor's signature is never checked here, so it must come from its generation's owner. That of any other generation
+    /// than the newest is rejected anyway.
+    fn may_append(&self, record: &Record) -> bool {
+        let is_anothers = |chain: &Chain| {
+            chain.head.generation() == record.generation()
+                && chain.head.descriptor().owner.host.as_str() != self.peer.name
+        };
+        record.fence().is_some()
+            || !self.incarnation.store.state.lock().chain(record.tenant()).is_some_and(is_anothers)
+    }
+
     /// The answer to an operation that must not go ahead.
     fn refusal(&self, op: &Op, forged: &mut impl Iterator<Item = bool>) -> Option<Answer> {
         let is_first_group = self.incarnation.group.number == FIRST_GROUP;
@@ -121,10 +133,16 @@ impl Connection<'_> {
                 let may_archive = role == Role::Archiver && !matches!(**note, RegisterNote::Retire(_));
                 (may_archive || role.may(Power::Operate)) && note.is_well_formed()
             }
+            (_, Op::Read(Read::ShortHead(_, known) | Read::ShortHeads { known, .. }))
+                if known.len() > MAX_PAGE_HEADS =>
+            {
+                false
+            }
+            (Role::Enclave, Op::Write(write)) => write.record().is_none_or(|it| self.may_append(it)),
             (Role::Enclave, _) => true,
             (
                 _,
-                Op::Read(Read::HeadWithCargo(_))
+                Op::Read(Read::HeadWithCargo(_) | Read::Cargo(..))
                 | Op::Write(Write::Reserve(..) | Write::Abandon(_) | Write::Doubt(..)),
             ) => false,
             (role, op) if role.may(Power::Look) => op.record().is_none() && role.may(power_for(op)),
@@ -175,9 +193,16 @@ fn heads_read(state: &State, steps: &[Step]) -> Vec<TenantName> {
     let mut names = Vec::new();
     for step in steps {
         match step {
-            Step::Read(Read::Head(name) | Read::HeadWithCargo(name)) => names.push(name.clone()),
+            Step::Read(
+                Read::Head(name)
+                | Read::HeadWithCargo(name)
+                | Read::ShortHead(name, _)
+                | Read::Cargo(name, _),
+            ) => names.push(name.clone()),
             // Names may leave the host meanwhile, so any later one can come onto this page.
-            Step::Read(Read::Heads { host: Some(host), after, .. }) => {
+            Step::Read(
+                Read::Heads { host: Some(host), after, .. } | Read::ShortHeads { host, after, .. },
+            ) => {
                 names.extend(state.names_on(host).skip_while(|name| Some(*name) <= after.as_ref()).cloned());
             }
             // No name is ever dropped, so only a new tenant can come onto this page.

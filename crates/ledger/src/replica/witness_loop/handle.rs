@@ -11,14 +11,13 @@ use std::{
 
 use keelbox_ledger_client::Starts;
 use keelbox_machine::planted::{self, Bug};
-use keelbox_wire::Link;
 use tokio::{
     sync::{SetOnce, mpsc, oneshot, watch},
     time::Instant,
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{Links, Loop, Owed, Pace, unconstrained};
+use super::{Line, Links, Loop, Owed, Pace, unconstrained};
 use crate::{
     Anchors, Collected, Collection, Load, Witness,
     replica::group::Group,
@@ -157,9 +156,9 @@ impl Handle {
     }
 
     /// Answers an enclave's questions until its link closes.
-    pub async fn serve(&self, host: String, link: Link, is_cleared: Arc<AtomicBool>) {
+    pub async fn serve(&self, host: String, line: Box<dyn Line>, is_cleared: Arc<AtomicBool>) {
         let (open, closed) = oneshot::channel();
-        self.order(|it| it.links.add(host, link, is_cleared, open)).await;
+        self.order(|it| it.links.add(host, line, is_cleared, open)).await;
         drop(closed.await);
     }
 

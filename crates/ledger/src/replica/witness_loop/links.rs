@@ -7,7 +7,6 @@ use std::{
     collections::{BTreeMap, VecDeque},
     convert::Infallible,
     io, mem,
-    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -19,17 +18,16 @@ use futures::task::AtomicWaker;
 use keelbox_ledger_client::{
     Claims,
     witness_protocol::{
-        MAX_CLAIMS, MAX_QUESTION_BYTES, MAX_QUESTIONS, Question, Testified, WITNESS_KEEPALIVE,
+        MAX_CLAIMS, MAX_LINKS, MAX_PIPES, MAX_QUESTIONS, Question, Testified, WITNESS_KEEPALIVE,
     },
 };
-use keelbox_wire::{Link, Receiver, Sender};
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
     time::{Instant, Interval, MissedTickBehavior, interval},
 };
 
-use super::pace::SocketTime;
+use super::{Line, pace::SocketTime};
 
 /// A turn reads no more once it has this many claims, and no more of one host once it has the second many.
 const TURN_CLAIMS: usize = 8 * MAX_CLAIMS;
@@ -37,8 +35,8 @@ const HOST_CLAIMS: usize = MAX_CLAIMS;
 /// A question counts as this many claims more, for what its packets cost, and as one more for so many bytes.
 const QUESTION_CLAIMS: usize = 16;
 const CLAIM_BYTES: usize = 1024;
-/// One more link of a host closes the one that it has used least lately.
-const MAX_HOST_LINKS: usize = 16;
+/// One more link of a host closes the one that it has used least lately. There is room for a clone, and for links that are dead.
+const MAX_HOST_LINKS: usize = 3 * MAX_PIPES * MAX_LINKS;
 /// Room for the most answers, each refusing every claim.
 const MAX_UNSENT_BYTES: usize = MAX_QUESTIONS * (2 * MAX_CLAIMS + 256);
 /// A link is closed after this many reviews without a question.
@@ -74,18 +72,17 @@ struct Host {
     name: String,
     /// The last turn in which it was read, and how much.
     share: (u64, usize),
+    /// It has had claims since the busy hosts were last counted.
+    is_busy: bool,
 }
 
 struct Open {
     host: usize,
-    sender: Sender<Testified>,
-    receiver: Receiver<Question>,
+    line: Box<dyn Line>,
     bell: Arc<Bell>,
     waker: Waker,
     unanswered: usize,
     is_flushed: bool,
-    /// It has had claims since the busy links were last counted.
-    is_busy: bool,
     last_turn: u64,
     silent_reviews: u32,
     /// The witness has its host's landmarks.
@@ -143,12 +140,12 @@ impl Links {
     pub fn add(
         &mut self,
         name: String,
-        link: Link,
+        line: Box<dyn Line>,
         is_cleared: Arc<AtomicBool>,
         open: oneshot::Sender<Infallible>,
     ) {
         let host = self.hosts.iter().position(|host| host.name == name).unwrap_or_else(|| {
-            self.hosts.push(Host { name, share: (0, 0) });
+            self.hosts.push(Host { name, share: (0, 0), is_busy: false });
             self.hosts.len() - 1
         });
         let others = self.open.iter().filter(|(_, it)| it.host == host).map(|(&id, it)| (it.last_turn, id));
@@ -156,18 +153,15 @@ impl Links {
             self.open.remove(&stalest);
         }
         self.added += 1;
-        let (sender, receiver) = link.receiving_at_most(MAX_QUESTION_BYTES).split();
         let bell = Arc::new(Bell { link: self.added, is_rung: false.into(), board: self.board.clone() });
         bell.wake_by_ref();
         let link = Open {
             host,
-            sender,
-            receiver,
+            line,
             waker: bell.clone().into(),
             bell,
             unanswered: 0,
             is_flushed: true,
-            is_busy: false,
             last_turn: self.turn,
             silent_reviews: 0,
             is_cleared,
@@ -213,7 +207,7 @@ impl Links {
                 self.ready.pop_front();
                 continue;
             };
-            let (turn, claims) = &mut self.hosts[link.host].share;
+            let Host { share: (turn, claims), is_busy, .. } = &mut self.hosts[link.host];
             if mem::replace(turn, self.turn) != self.turn {
                 *claims = 0;
             }
@@ -226,6 +220,7 @@ impl Links {
                     let weight =
                         question.claims.count() + question.claims.size() / CLAIM_BYTES + QUESTION_CLAIMS;
                     *claims += weight;
+                    *is_busy |= question.claims.count() > 0;
                     self.turn_claims += weight;
                     link.last_turn = self.turn;
                     self.took.note_read(read_at - began);
@@ -238,20 +233,17 @@ impl Links {
         None
     }
 
-    /// The name of the host that has just asked on `link`.
-    pub fn host(&self, link: LinkId) -> &str {
-        &self.hosts[self.open[&link].host].name
-    }
-
-    pub fn is_cleared(&self, link: LinkId) -> bool {
-        self.open[&link].is_cleared.load(Relaxed)
+    /// The name of the link's host, if the link is open and the witness has its landmarks.
+    pub fn cleared_host(&self, link: LinkId) -> Option<&str> {
+        let link = self.open.get(&link).filter(|link| link.is_cleared.load(Relaxed))?;
+        Some(&self.hosts[link.host].name)
     }
 
     /// Adds an answer to those that the next [`flush`](Self::flush) sends, unless its link has closed.
     pub fn answer(&mut self, id: LinkId, answer: &Testified) {
         let Some(link) = self.open.get_mut(&id) else { return };
         link.unanswered = link.unanswered.checked_sub(1).expect("a question is answered once");
-        link.sender.feed(answer).expect("an answer fits in a frame");
+        link.line.feed(answer);
         link.is_flushed = false;
         self.answered.push(id);
     }
@@ -276,9 +268,9 @@ impl Links {
         mem::take(&mut self.took)
     }
 
-    /// How many links have had claims since the last call.
+    /// How many hosts have had claims since the last call.
     pub fn take_busy(&mut self) -> u32 {
-        self.open.values_mut().map(|link| u32::from(mem::take(&mut link.is_busy))).sum()
+        self.hosts.iter_mut().map(|host| u32::from(mem::take(&mut host.is_busy))).sum()
     }
 
     fn close(&mut self, id: LinkId, error: &io::Error) {
@@ -291,8 +283,7 @@ impl Open {
     /// The next question, and when it was read. Without one, the bell will ring for it.
     fn read(&mut self) -> io::Result<Option<(Question, Instant)>> {
         self.bell.is_rung.store(false, Relaxed);
-        let Poll::Ready(question) = pin!(self.receiver.recv()).poll(&mut Context::from_waker(&self.waker))
-        else {
+        let Poll::Ready(question) = self.line.poll_question(&mut Context::from_waker(&self.waker)) else {
             // The bell may have rung for room to write.
             return self.flush().map(|()| None);
         };
@@ -302,7 +293,6 @@ impl Open {
         if question.claims.count() > MAX_CLAIMS || self.unanswered > MAX_QUESTIONS {
             return Err(io::Error::other("an enclave asks too much at once"));
         }
-        self.is_busy |= question.claims.count() > 0;
         Ok(Some((question, read_at)))
     }
 
@@ -311,9 +301,9 @@ impl Open {
         if self.is_flushed {
             return Ok(());
         }
-        let flushed = pin!(self.sender.flush()).poll(&mut Context::from_waker(&self.waker))?;
+        let flushed = self.line.poll_flush(&mut Context::from_waker(&self.waker))?;
         self.is_flushed = flushed.is_ready();
-        if self.sender.buffered_bytes() > MAX_UNSENT_BYTES {
+        if self.line.unsent_bytes() > MAX_UNSENT_BYTES {
             return Err(io::Error::other("an enclave does not read its answers"));
         }
         Ok(())

@@ -11,13 +11,14 @@
 //! - A turn is bounded by count. What it leaves waits in the hosts' sockets, and makes the next batches larger.
 
 mod handle;
+mod line;
 mod links;
 mod pace;
 
 use std::{
     collections::VecDeque,
     future::poll_fn,
-    io,
+    io, iter,
     sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll},
 };
@@ -30,6 +31,7 @@ use keelbox_machine::{
     Machine, PREFETCHED, doze,
     planted::{self, Bug},
 };
+pub(crate) use line::Line;
 use links::{Asked, LinkId, Links};
 use pace::Pace;
 use tokio::{
@@ -40,7 +42,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::metrics::GroupMetrics;
-use crate::{Load, Witness, dial::Dial, protocol::Testimony, store::Witnessed};
+use crate::{Load, Sender, Witness, dial::Dial, protocol::Testimony, store::Witnessed};
 
 /// The most orders in one turn. That is Raft's share, which no crowd of hosts can take.
 const TURN_ORDERS: usize = 8;
@@ -185,8 +187,11 @@ impl Loop {
     fn read(&mut self) {
         let began = Instant::now();
         self.links.begin_turn();
-        let mut questions = 0;
-        while let Some(Asked { link, id, claims, read_at }) = self.links.next_question() {
+        let mut asked = Vec::from_iter(iter::from_fn(|| self.links.next_question()));
+        // A host's riders need the cargo of those before them, which may have come on another of its links.
+        asked.sort_by_key(|it| it.id);
+        let questions = asked.len() as u32;
+        for Asked { link, id, claims, read_at } in asked {
             let (refused, needs_sync) = self.judge(link, &claims).unzip();
             let answer = Answer { link, id, read_at, refused };
             if needs_sync == Some(true) && !planted::is_on(Bug::WitnessAnswersBeforeSync) {
@@ -194,7 +199,6 @@ impl Loop {
             } else {
                 self.answer(answer, read_at);
             }
-            questions += 1;
         }
         if questions > 0 {
             self.pace.has_read(began, questions, self.links.has_more());
@@ -209,14 +213,10 @@ impl Loop {
     /// The positions of the operations that it does not vouch for, and whether the others need a sync.
     fn judge(&mut self, link: LinkId, claims: &Claims) -> Option<(Vec<u16>, bool)> {
         let is_overrun = self.disk.is_overrun() || self.owed.len() >= MAX_OWED;
-        if !self.is_witness
-            || self.has_failed()
-            || is_overrun
-            || !self.links.is_cleared(link)
-            || self.witness.has_revoked(self.links.host(link))
-        {
+        if !self.is_witness || self.has_failed() || is_overrun {
             return None;
         }
+        let from = Sender::of(self.links.cleared_host(link).filter(|host| !self.witness.has_revoked(host))?);
         // Raft takes witnessed anchors even on a full disk, so none may be witnessed then.
         let has_room = self.shared.has_room.load(Relaxed);
         let now = self.dial.read().latest;
@@ -231,7 +231,7 @@ impl Loop {
                 Some(Claim::Anchor(_, Some(deadline), _)) if !self.dial.is_in_time(deadline) => false,
                 Some(Claim::Anchor(bytes, _, load)) if has_room => {
                     Anchor::parse(bytes).is_some_and(|anchor| {
-                        let heard = self.witness.hear(&anchor, load, now);
+                        let heard = self.witness.hear(from, &anchor, load, now);
                         if heard.is_new {
                             self.disk.push(&anchor, heard.load);
                         }
@@ -241,7 +241,7 @@ impl Loop {
                 }
                 Some(Claim::Confirm(tenant, generation)) => self.witness.is_open(tenant, generation),
                 Some(Claim::Word(tenant, generation, slot)) => {
-                    self.witness.hear_word(tenant, generation, slot);
+                    self.witness.hear_word(from, tenant, generation, slot);
                     words += 1;
                     true
                 }

@@ -34,7 +34,7 @@ pub(super) struct Pace {
     period_began: Instant,
     load: Load,
     /// In the last period.
-    busy_links: u32,
+    busy_hosts: u32,
     /// The gaps that the last periods called for, newest first.
     measures: [Duration; MEASURES],
 }
@@ -71,7 +71,7 @@ struct Load {
 impl Pace {
     pub fn new(now: Instant) -> Self {
         let (gap, measures) = (Duration::ZERO, [Duration::ZERO; MEASURES]);
-        Self { gap, next_read: now, period_began: now, load: Load::default(), busy_links: 0, measures }
+        Self { gap, next_read: now, period_began: now, load: Load::default(), busy_hosts: 0, measures }
     }
 
     pub fn gap(&self) -> Duration {
@@ -80,7 +80,7 @@ impl Pace {
 
     /// Whether it hears more hosts than a group is meant for, and writes wait for that.
     pub fn is_crowded(&self) -> bool {
-        self.busy_links as usize > LedgerLayout::HOSTS_PER_GROUP && self.gap >= LONG_GAP
+        self.busy_hosts as usize > LedgerLayout::HOSTS_PER_GROUP && self.gap >= LONG_GAP
     }
 
     pub fn is_read_due(&self, now: Instant) -> bool {
@@ -101,13 +101,13 @@ impl Pace {
         self.next_read = if has_more { began } else { began + MAX_READ_GAP.min(self.gap / READS_IN_GAP) };
     }
 
-    /// `busy_links` counts those that have had claims since it was last called.
+    /// `busy_hosts` counts those that have had claims since it was last called.
     pub fn end_turn(
         &mut self,
         began: Instant,
         now: Instant,
         sockets: SocketTime,
-        busy_links: impl FnOnce() -> u32,
+        busy_hosts: impl FnOnce() -> u32,
     ) {
         self.load.on_messages += sockets.of_messages();
         self.load.busy += now - began;
@@ -115,8 +115,8 @@ impl Pace {
         if period < PERIOD {
             return;
         }
-        self.busy_links = busy_links();
-        let called_for = mem::take(&mut self.load).gap(period, self.busy_links, self.gap);
+        self.busy_hosts = busy_hosts();
+        let called_for = mem::take(&mut self.load).gap(period, self.busy_hosts, self.gap);
         // A loop that was quiet for several periods has measured them all, but one that stalled has not.
         let quiet = period.saturating_sub(now - began).div_duration_f64(PERIOD) as usize;
         let periods = if called_for < self.gap { quiet.clamp(1, MEASURES) } else { 1 };
@@ -130,7 +130,7 @@ impl Pace {
 
 impl Load {
     /// The gap that it calls for, if it took `period` and hosts were asked for `asked`.
-    fn gap(&self, period: Duration, busy_links: u32, asked: Duration) -> Duration {
+    fn gap(&self, period: Duration, busy_hosts: u32, asked: Duration) -> Duration {
         if self.questions == 0 {
             return Duration::ZERO;
         }
@@ -138,7 +138,7 @@ impl Load {
         let left =
             (1.0 - self.busy.saturating_sub(self.on_messages).div_duration_f64(period)).max(f64::EPSILON);
         let in_one_gap = (f64::from(self.questions) * asked.div_duration_f64(period)).max(1.0);
-        let room_for = (BURST * in_one_gap).min(f64::from(busy_links) / FULL_SHARE);
+        let room_for = (BURST * in_one_gap).min(f64::from(busy_hosts) / FULL_SHARE);
         Duration::from_secs_f64((room_for * message / left).min(MAX_GAP.as_secs_f64()))
     }
 }

@@ -45,6 +45,19 @@ async fn each_append_under_way_has_a_file_and_a_note_to_itself() {
     }
 }
 
+/// B2030
+#[tokio::test(start_paused = true)]
+async fn appends_that_do_not_overlap_keep_to_one_lane() {
+    let disk = formatted(0);
+    let (_store, mut keeper) = started(Level::NINE, &disk).await;
+    keeper.disk.turns_lanes = false;
+    for number in 0..5 {
+        keeper.begin_soon(&writer(&format!("t{number}")).anchor()).await;
+        keeper.await_those_begun().await;
+    }
+    assert_eq!([named(&disk, "witnessed").len(), named(&disk, "synced").len()], [1, 1]);
+}
+
 /// B1850. The newest frame names none of those that were under way with it.
 #[tokio::test(start_paused = true)]
 async fn the_loss_of_any_frame_that_counted_marks_the_disk() {

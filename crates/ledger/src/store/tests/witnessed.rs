@@ -8,14 +8,15 @@ use crate::{Change, Load};
 /// Stands in for the witness loop.
 pub struct Keeper {
     witness: Witness,
-    disk: Witnessed,
+    pub disk: Witnessed,
     /// `None` for a trail that is never written.
     trail: Option<Arc<Trail>>,
 }
 
 impl Keeper {
     pub fn of(store: &Store) -> Self {
-        let (witness, disk) = store.take_witness();
+        let (witness, mut disk) = store.take_witness();
+        disk.turns_lanes = true;
         Self { witness, disk, trail: Some(store.trail.clone()) }
     }
 

@@ -154,3 +154,19 @@ fn ten_thousand_copies_cost_no_look_at_rest_or_while_a_host_is_waited_for() {
     let tenants = &model.process(1).planner.view().tenants;
     assert!(tenants.held.len() == 9999 && tenants.held.iter().count() + tenants.owned.iter().count() < 10);
 }
+
+/// B2481
+#[test]
+fn a_tenant_that_comes_to_a_host_is_offered_only_for_faults_that_follow() {
+    for faults in [1, 3] {
+        let mut model = Model::new(3, 1, TENANT_BYTES);
+        (0..faults).for_each(|_| model.fail_folder(0, 1));
+        model.run(2);
+        model.move_to(0, 1);
+        model.run(2);
+        assert_eq!((model.owner(0), model.fences), (1, 1));
+        (0..faults).for_each(|_| model.fail_folder(0, 1));
+        model.run(2);
+        assert_ne!(model.owner(0), 1);
+    }
+}

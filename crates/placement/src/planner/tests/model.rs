@@ -198,6 +198,19 @@ impl Model {
         self.changed.extend(self.hosts[host].take().unwrap().told.keys());
     }
 
+    /// An operator's move, to a host that has a copy.
+    pub fn move_to(&mut self, tenant: usize, host: usize) {
+        let head = self.tenants[tenant].head.clone();
+        let old = head.descriptor();
+        let succession = self.process(host).planner.succession(old, old.placement.clone());
+        self.fence(host, &head, |next| succession.apply(next, &old.owner.host)).unwrap();
+    }
+
+    pub fn fail_folder(&mut self, tenant: usize, host: usize) {
+        let name = self.tenants[tenant].head.descriptor().name.clone();
+        self.process(host).inbox.push(Event::DiskFault(name));
+    }
+
     /// The hosts that are up and have all of a tenant.
     pub fn whole_copies(&self, tenant: usize) -> usize {
         let stored = self.tenants[tenant].stored.iter();
@@ -275,6 +288,7 @@ impl Model {
             Some(Event::Heard(
                 port.clone(),
                 self.hosts[number(port.host.as_str())].as_ref()?.heartbeat.clone()?,
+                None,
             ))
         });
         let own = [

@@ -38,7 +38,7 @@ pub struct Exchange {
     /// The lanes to the records, which end with their connection.
     records: BTreeMap<u64, Inlet>,
     /// Their pieces, each with the change that it needs. The lanes' credit bounds these and the next.
-    unsent: VecDeque<(u64, u64, Piece)>,
+    unsent: VecDeque<(u64, u64, Piece, Inlet)>,
     /// Pieces that wait for the program's earlier stores to be collected, and how many have stopped waiting.
     uncollected: VecDeque<(Way, u64, Piece)>,
     collected: u64,
@@ -115,12 +115,12 @@ impl Exchange {
             }
             match way {
                 Way::Peer(channel) => self.peers.push(channel, needs, lane, piece),
-                Way::Records if !self.records.contains_key(&lane) => {}
                 Way::Records => {
+                    let Some(inlet) = self.records.get(&lane).cloned() else { continue };
                     if piece.is_last() {
                         self.records.remove(&lane);
                     }
-                    self.unsent.push_back((needs, lane, piece));
+                    self.unsent.push_back((needs, lane, piece, inlet));
                 }
             }
         }
@@ -130,12 +130,22 @@ impl Exchange {
         self.collected >= count
     }
 
+    /// Whether a piece for the records could leave now, and would wait at the owner behind changes that are not anchored.
+    pub fn would_queue<C: Default, F>(&self, client: &Client<C, F>) -> bool {
+        let needs = self.unsent.iter().map(|(needs, ..)| *needs).take_while(|needs| client.has_sent(*needs));
+        needs.last().is_some_and(|needs| !client.has_anchored(needs))
+    }
+
     pub fn poll_send<C: Default, F>(&mut self, client: &Client<C, F>) -> Option<Request> {
         if !self.is_attached {
             return None;
         }
-        if let Some((needs, lane, piece)) = self.unsent.pop_front_if(|(needs, ..)| client.has_sent(*needs)) {
-            return Some(Request::Records { needs, lane, piece });
+        while let Some((needs, lane, piece, inlet)) =
+            self.unsent.pop_front_if(|(needs, ..)| client.has_sent(*needs))
+        {
+            if !matches!(&piece, Piece::Bytes(bytes) if !inlet.let_go(bytes.len())) {
+                return Some(Request::Records { needs, lane, piece });
+            }
         }
         let (needs, to, packet) = self.peers.poll_send(|needs| client.has_sent(needs))?;
         Some(Request::Packet {

@@ -180,7 +180,8 @@ fn parse_call(line: &[u8]) -> Option<(i64, [u64; 6])> {
 /// A line has the addresses, the rights, the offset, the device, the inode and the path.
 fn volume_mapping(line: &str) -> Option<Range<u64>> {
     let mut fields = line.split_whitespace();
-    let ((start, end), rights, path) = (fields.next()?.split_once('-')?, fields.next()?, fields.nth(3)?);
+    let ((start, end), rights) = (fields.next()?.split_once('-')?, fields.next()?);
+    let path = &line[line.find('/')?..];
     let takes_stores = rights.contains('w') && rights.contains('s');
     (takes_stores && sandbox::lasts(path.as_ref())).then_some(hexadecimal(start)?..hexadecimal(end)?)
 }

@@ -83,6 +83,8 @@ pub struct Store {
     window_bytes: u64,
     /// Of all the changes that are not anchored.
     held_bytes: u64,
+    /// The tenant's limit on traffic, as its owner has last told it.
+    pub bytes_per_second: Option<std::num::NonZeroU64>,
     growth_bytes: u64,
     pub(super) promises: Promises,
     /// After the last anchored change.
@@ -109,6 +111,7 @@ impl Store {
             read_ahead: ReadAhead::new(limits.byte_cache_bytes / 4),
             window_bytes: limits.window_bytes,
             held_bytes: 0,
+            bytes_per_second: None,
             growth_bytes: 0,
             promises: Promises::default(),
             room: Room::default(),
@@ -179,6 +182,11 @@ impl Store {
             Some(gap) if gap.start == from => Ok(gap.end),
             _ => Err(Stop::Wait(self.begin(Fetch::NextData { file, from }, 0))),
         }
+    }
+
+    /// Whether the tenant's limit will take over a second to let the changes through that are not anchored.
+    pub fn is_slowed(&self) -> bool {
+        self.bytes_per_second.is_some_and(|limit| self.held_bytes > limit.get())
     }
 
     /// Whether this many bytes more are sure to fit under the quota.

@@ -1,0 +1,36 @@
+# B2820: a flooded owner sends a relayed pipeline away, and its writes get `UNKNOWN`
+
+**Open.** Nothing is lost or written twice, and `UNKNOWN` is a true answer. But these writes never ran, so they could have had `TRYAGAIN`.
+
+## Found by
+
+`scripts/bench flooded-pipelines`, on a loaded machine. See [overdue turns](../overdue-turns.md).
+
+## How it showed
+
+Two hosts shared one core, on a debug build, and each was offered 100,000 writes a second. Twelve clients sent pipelines of 3,000 `INCR`s, each to a counter of its own, and six of them through a relay.
+
+In three runs, 14 of the 18 relayed clients got 800 to 2,300 `UNKNOWN`, and none of the 18 direct ones got any. Every counter equalled its count of successes. With no flood there was no error.
+
+## Cause
+
+The times are from one run with a single relayed client, whose trunk's bytes were counted every 0.1 s. The steps between them are by reading.
+
+| Time, s | What happens |
+|---|---|
+| 0.1 | The relay sends the whole pipeline, so all of it has one deadline, at 4.1 s |
+| 1.0 to 2.0 | 739 writes succeed. That gives the client time until 6.0 s |
+| 2.0 to 3.9 | The owner refuses 704. It has only overdue turns, two a second, and refuses a batch or two in each |
+| 4.1 | The deadline passes. Only the conversation can give a write more time, so the runner leaves (`Runner::begin`), and the relay must log in again |
+| 6.0 | That has taken four overdue turns. The relay sends the rest again, with no time left |
+| 6.5 | The owner has had no turn in which to refuse it. The relay gives the owner up, and answers `UNKNOWN` at once, with no time to ask the docket |
+
+A direct client escapes since its runner holds only three batches, so the later ones get later deadlines.
+
+## A way out
+
+A flooded owner could refuse what is past its deadline instead of leaving, and refuse all its late batches in one turn. The first alone would not do: at a batch in each turn, 3,000 refusals take 12 s. Neither was built.
+
+## What failed
+
+The first guess was that a write waited in the tenant's line, whose clerk has no overdue turns. Twelve direct clients of a tenant with a hash, whose writes use that line, had no such silence.

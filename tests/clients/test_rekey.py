@@ -1,0 +1,64 @@
+"""`tenant rekey`, on a fleet that release 0.8.0 left, under a stock client."""
+
+import json
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from threading import Event
+
+import redis
+from fleet import Fleet, Tenant
+from test_upgrade import HOUR, MADE_AT, assert_holds_everything, keelbox, settled, started, succeeds
+from waiting import eventually
+
+# Long enough for any machine, since nothing here is timed.
+PATIENTLY = ("--timeout", "120s")
+
+
+def write_until(done: Event, fleet: Fleet, tenant: Tenant) -> list[str]:
+    """Returns the keys whose writes were acknowledged. The last was sent once `done` was set."""
+    acknowledged: list[str] = []
+    records, is_last = fleet.redis(tenant), False
+    while not is_last:
+        key, is_last = f"load:rekey:{len(acknowledged)}", done.wait(0.01)
+        try:
+            records.set(key, key)
+            acknowledged.append(key)
+        except redis.RedisError:
+            pass
+    return acknowledged
+
+
+def readers(folder: Path) -> list[list[str] | None]:
+    return [it["readers"] for it in json.loads(succeeds(folder, "status", "--json"))["tenants"]]
+
+
+def test_tenants_of_0_8_0_get_keys_of_their_own_while_they_are_served(tmp_path: Path) -> None:
+    archive = Path(__file__).parent / "upgrades/0.8.0.tar.xz"
+    subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", tmp_path], check=True)
+    told = json.loads((tmp_path / "told.json").read_text())
+    with started(tmp_path, MADE_AT + HOUR):
+        settled(tmp_path, tenants=2)
+        assert "upgrade finish" in keelbox(tmp_path, "tenant", "rekey", "busy").stderr
+        succeeds(tmp_path, *PATIENTLY, "upgrade", "finish")
+        assert "keelbox init" in keelbox(tmp_path, *PATIENTLY, "tenant", "rekey", "busy").stderr
+    succeeds(tmp_path, "init", "fleet.toml", "--out", ".")
+    with started(tmp_path, MADE_AT + 2 * HOUR), ThreadPoolExecutor() as pool:
+        fleet, done = settled(tmp_path, tenants=2), Event()
+        busy, saved = fleet.tenants
+        eventually("both are open to all", lambda: readers(tmp_path) == [None, None])
+        writing = pool.submit(write_until, done, fleet, busy)
+        try:
+            assert succeeds(tmp_path, *PATIENTLY, "tenant", "rekey", "--exposed").count("has a new key") == 2
+            assert "has a new key" not in succeeds(tmp_path, *PATIENTLY, "tenant", "rekey", "--exposed")
+        finally:
+            done.set()
+        acknowledged = writing.result() + told["acknowledged"]
+        eventually("each has three readers", lambda: [len(it or []) for it in readers(tmp_path)] == [3, 3])
+    with started(tmp_path, MADE_AT + 3 * HOUR):
+        fleet = settled(tmp_path, tenants=2)
+        assert_holds_everything(fleet, busy, {})
+        assert_holds_everything(fleet, saved, {b"after the backup": b"1"})
+        assert fleet.redis(busy).mget(acknowledged) == [key.encode() for key in acknowledged]
+        audit = succeeds(tmp_path, *PATIENTLY, "audit", busy.name, "--receipt", told["receipt"])
+        assert "descends" in audit and "changed the key" in audit
