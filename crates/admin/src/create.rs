@@ -212,7 +212,7 @@ impl Admin {
     ) -> Result<Created> {
         self.require_power_to_create(contents)?;
         if !new.limits.is_empty() {
-            self.require_level(Level::NINE).await?;
+            self.require_level(Level::TEN).await?;
         }
         let canvass = self.canvass(&new.name);
         let place = OptionFuture::from(new.host.as_ref().map(|host| self.open_place_of(host))).map(Ok);

@@ -56,7 +56,7 @@ impl Admin {
                 if let Err(failure) = self.lend_for_own_copy(&place, &newest).await {
                     *setback.lock() = failure.to_string();
                 }
-                let order = if self.machine.levels.allow(Level::NINE) {
+                let order = if self.machine.levels.allow(Level::TEN) {
                     let signed = MoveOrder::sign(&self.identity, &newest, host)?;
                     Order::MoveHereBy(name.clone(), newest.generation(), signed)
                 } else {

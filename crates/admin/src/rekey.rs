@@ -19,7 +19,7 @@ impl Admin {
     /// Gives the tenant a key that only its present holders have, and returns the head that has brought it.
     pub async fn rekey(&self, name: &TenantName) -> Result<Head> {
         self.require(Power::Operate)?;
-        self.require_level(Level::NINE).await?;
+        self.require_level(Level::TEN).await?;
         let first = self.amend(self.head(name).await?, Change::Rekey).await?.after;
         if !self.is_exposed(&first) {
             return Ok(first);

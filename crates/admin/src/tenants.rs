@@ -80,7 +80,7 @@ impl Admin {
     /// Returns all the tenant's limits, as the change has left them.
     pub async fn set_limits(&self, name: &TenantName, change: LimitsChange) -> Result<TenantLimits> {
         self.require(Power::Provision)?;
-        self.require_level(Level::NINE).await?;
+        self.require_level(Level::TEN).await?;
         let step = self.amend(self.head(name).await?, Change::Limits(change)).await?;
         let limits = step.after.descriptor().grants.limits;
         ensure!(change.applied_to(limits) == limits, overtaken(name));

@@ -156,7 +156,7 @@ impl Enclave {
         let heard = self.env.ledger.heard_time(self.env.ledger.group_of(name)).get();
         let id = TenantId::dated(machine.random(), heard.as_millis());
         // Not the level in force, which a host can hold down by never marking its disk.
-        let may_box = machine.levels.standing().needed() >= Level::NINE;
+        let may_box = machine.levels.standing().needed() >= Level::TEN;
         let NewKeys { key, sealed_key, sealed_secret } = keys.new_tenant(machine, id, name, secret, may_box);
         let signing = key.signing_key();
         let origin = mark.map(|request| Origin { request, first_secret: Digest::of(&sealed_secret) });

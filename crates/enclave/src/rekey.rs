@@ -27,7 +27,7 @@ fn old_bundle(host: &HostName) -> Error {
 impl Env {
     /// Fails unless an order could give `head`'s tenant a new key now. Call it before the tenant is made to stand still.
     pub async fn prepare_rekey(&self, head: &Head) -> Result<(), Error> {
-        self.machine.levels.require(Level::NINE).map_err(Error::try_again)?;
+        self.machine.levels.require(Level::TEN).map_err(Error::try_again)?;
         if Boxes::rekeys_in(head.descriptor()) >= Boxes::MAX_REKEYS {
             let most = Boxes::MAX_REKEYS;
             return Err(Error::Refused(format!(

@@ -176,7 +176,7 @@ impl Client {
     /// A read stores nothing, so a host that starts need not wait until its disk is marked with the level.
     fn may_shorten(&self) -> bool {
         let standing = self.0.around.machine.levels.standing();
-        standing.needed().min(standing.newest) >= Level::NINE
+        standing.needed().min(standing.newest) >= Level::TEN
     }
 
     fn read_short(

@@ -114,12 +114,12 @@ impl Search {
     async fn enter(&self, mut stream: Stream, host: String) -> Result<Found, End> {
         let dialled = Instant::now();
         let admission = self.caller.log_in(&mut stream).await?;
-        if admission.level < Level::NINE {
+        if admission.level < Level::TEN {
             return Err(End::Lost(crate::volume::Lost(format!(
                 "the fleet is at level {}, and `keelbox connect` needs level {}: its operator must upgrade it, and run \
                  `keelbox upgrade finish`",
                 admission.level,
-                Level::NINE
+                Level::TEN
             ))));
         }
         let owner = Bearings::ask(&mut stream).await?;

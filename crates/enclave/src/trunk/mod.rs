@@ -148,7 +148,7 @@ impl Trunks {
             owner.host.clone(),
             owner.address.clone(),
             service,
-            self.node.machine().levels.allow(Level::NINE),
+            self.node.machine().levels.allow(Level::TEN),
             owner.run,
         );
         loop {

@@ -328,12 +328,12 @@ macro_rules! at_both_levels {
         mod $test {
             #[tokio::test(start_paused = true)]
             async fn at_level_8() {
-                super::$test(super::Level::EIGHT).await;
+                super::$test(super::Level::NINE).await;
             }
 
             #[tokio::test(start_paused = true)]
             async fn at_level_9() {
-                super::$test(super::Level::NINE).await;
+                super::$test(super::Level::TEN).await;
             }
         }
     )*};
@@ -356,9 +356,9 @@ at_both_levels! {
 
 #[tokio::test(start_paused = true)]
 async fn tunnels_outlive_the_rise_of_the_level_and_new_ones_take_the_new_trunk() {
-    let mut pair = Pair::new(Level::EIGHT, 432 << 20);
+    let mut pair = Pair::new(Level::NINE, 432 << 20);
     let mut old = pair.open("tenant").await;
-    pair.trunks.node.machine().levels.hear_at_least(Level::NINE);
+    pair.trunks.node.machine().levels.hear_at_least(Level::TEN);
     let mut new = pair.open("tenant").await;
     sleep(2 * IDLE_LOOKS * LOOK_EVERY).await;
     tokio::join!(echoes(&mut old, 100_000), echoes(&mut new, 100_000));
@@ -371,7 +371,7 @@ async fn tunnels_outlive_the_rise_of_the_level_and_new_ones_take_the_new_trunk()
 
 #[tokio::test(start_paused = true)]
 async fn the_requests_of_many_tunnels_go_in_one_write_and_need_no_task_or_credit() {
-    let (mut pair, mut tunnels) = (Pair::new(Level::NINE, 432 << 20), Vec::new());
+    let (mut pair, mut tunnels) = (Pair::new(Level::TEN, 432 << 20), Vec::new());
     let tasks = || tokio::runtime::Handle::current().metrics().num_alive_tasks();
     tunnels.push(pair.open("tenant").await);
     let tasks_before = tasks();
@@ -388,7 +388,7 @@ async fn the_requests_of_many_tunnels_go_in_one_write_and_need_no_task_or_credit
 
 #[tokio::test(start_paused = true)]
 async fn on_a_slow_link_long_transfers_take_turns_and_hold_up_neither_short_requests_nor_probes() {
-    let (mut pair, mut transfers) = (Pair::new(Level::NINE, 432 << 20), tokio::task::JoinSet::new());
+    let (mut pair, mut transfers) = (Pair::new(Level::TEN, 432 << 20), tokio::task::JoinSet::new());
     let (near, (far, relayer)) = pair.open_with_relayer("quiet").await;
     let (mut quiet, began) = ((near, far), Instant::now());
     for _ in 0..400 {
@@ -411,7 +411,7 @@ async fn on_a_slow_link_long_transfers_take_turns_and_hold_up_neither_short_requ
 
 #[tokio::test(start_paused = true)]
 async fn on_a_slow_link_a_tunnel_still_ends_behind_its_bytes() {
-    let (mut pair, mut readers) = (Pair::new(Level::NINE, 432 << 20), tokio::task::JoinSet::new());
+    let (mut pair, mut readers) = (Pair::new(Level::TEN, 432 << 20), tokio::task::JoinSet::new());
     for number in 0..60 {
         let ((mut near, mut far), shuts_down) = (pair.open("tenant").await, number % 2 == 0);
         readers.spawn(async move {

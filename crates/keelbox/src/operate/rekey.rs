@@ -43,7 +43,7 @@ fn say_who_has(head: &Head) {
 }
 
 async fn rekey_exposed(admin: &Admin) -> Result<()> {
-    admin.require_level(Level::NINE).await?;
+    admin.require_level(Level::TEN).await?;
     let mut heads = admin.heads().await?;
     heads.retain(|it| !it.is_deleted() && admin.is_exposed(it));
     let names = heads.iter().map(|it| &it.descriptor().name);

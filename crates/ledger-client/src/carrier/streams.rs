@@ -135,7 +135,7 @@ impl Streams {
 
     /// A replica of level 8 takes too few links.
     fn add_links(&mut self, wanted: usize) {
-        while self.is_open && self.links.len() < wanted && self.around.machine.levels.allow(Level::NINE) {
+        while self.is_open && self.links.len() < wanted && self.around.machine.levels.allow(Level::TEN) {
             self.add_link();
         }
     }

@@ -211,7 +211,7 @@ impl<Call: Copy> Witnesses<Call> {
     /// At level 8 a witness would write each repeat to its disk again.
     fn loss(&self, now: Instant) -> Loss {
         let loss = self.losses.loss(now);
-        if loss > Loss::None && self.levels.allow(Level::NINE) { loss } else { Loss::None }
+        if loss > Loss::None && self.levels.allow(Level::TEN) { loss } else { Loss::None }
     }
 
     /// Whether the path may be losing packets.
@@ -401,7 +401,7 @@ impl<Call: Copy> Witnesses<Call> {
     /// If the last probe has been answered, an older question is either lost or waits for the disk. Only a copy can tell.
     fn probe_or_repeat(&mut self, member: usize, now: Instant) {
         let link = self.links[member].as_ref().filter(|it| it.answered == it.sent_at);
-        let oldest = link.and_then(|it| it.unanswered.front()).filter(|_| self.levels.allow(Level::NINE));
+        let oldest = link.and_then(|it| it.unanswered.front()).filter(|_| self.levels.allow(Level::TEN));
         match oldest.map(|it| it.text.clone()) {
             Some(text) => self.send(member, &text, u8::MAX - (self.questions % 128) as u8, now),
             None => self.probe(member, now),

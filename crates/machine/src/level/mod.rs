@@ -22,10 +22,12 @@ impl Level {
     pub const EIGHT: Self = Self(8);
     /// That of release 0.9.0.
     pub const NINE: Self = Self(9);
+    /// That of release 0.10.0.
+    pub const TEN: Self = Self(10);
     /// The oldest that this release speaks.
-    pub const OLDEST: Self = Self(8);
+    pub const OLDEST: Self = Self(9);
     /// This release's own.
-    pub const NEWEST: Self = Self(9);
+    pub const NEWEST: Self = Self(10);
 
     pub const fn next(self) -> Self {
         Self(self.0.saturating_add(1))

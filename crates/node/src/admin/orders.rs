@@ -89,7 +89,7 @@ pub(super) async fn obey(
             create(&placer, &caller, &creation, Some(request), TenantLimits::default()).await?
         }
         Order::CreateLimited(creation, request, limits) => {
-            env.machine.levels.require(Level::NINE).map_err(Error::try_again)?;
+            env.machine.levels.require(Level::TEN).map_err(Error::try_again)?;
             create(&placer, &caller, &creation, request, limits).await?
         }
         Order::Vacancy => return Ok(Outcome::Vacancy(placer.vacancy().await)),
@@ -208,7 +208,7 @@ fn apply(
         Change::Rekey => drop(env.rekey(head, next, since)?),
         Change::Quota { bytes } => next.quota_bytes = bytes,
         Change::Limits(change) => {
-            env.machine.levels.require(Level::NINE).map_err(Error::try_again)?;
+            env.machine.levels.require(Level::TEN).map_err(Error::try_again)?;
             grants.limits = change.applied_to(grants.limits)
         }
         Change::DeleteAt(mark) if mark != Mark::new(head, head.version()) => {

@@ -101,7 +101,7 @@ impl Recoverer {
         // An archive may be of a fleet with a higher level.
         let limits = source.head().descriptor().grants.limits;
         if !limits.is_empty() {
-            env.machine.levels.require(Level::NINE).map_err(|unmet| Error::Refused(unmet.to_string()))?;
+            env.machine.levels.require(Level::TEN).map_err(|unmet| Error::Refused(unmet.to_string()))?;
         }
         // It is never published. It only carries the new key to a mirror.
         let draft = enclave.new_tenant(name, secret, (*quota_bytes, limits), mirrors, None, mark).await?;

@@ -151,7 +151,7 @@ impl Placer {
         asked_by: Option<&Label>,
     ) -> Result<Head, Error> {
         // Not the level in force, which a host can hold down.
-        if self.env.machine.levels.standing().needed() >= Level::NINE {
+        if self.env.machine.levels.standing().needed() >= Level::TEN {
             return Err(unsigned());
         }
         self.hand_over_by_order(name, to, expected, asked_by).await

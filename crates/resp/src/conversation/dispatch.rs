@@ -116,7 +116,7 @@ impl Conversation {
             // An owner of an earlier release would end the tunnel.
             (Role::Keys, _)
                 if std::ptr::eq(spec, &clients::LIST)
-                    && let Some(Err(unmet)) = self.levels.as_ref().map(|it| it.require(Level::NINE)) =>
+                    && let Some(Err(unmet)) = self.levels.as_ref().map(|it| it.require(Level::TEN)) =>
             {
                 self.refuse(Role::Keys, Reply::error(format_args!("ERR {unmet}")), arrival)
             }

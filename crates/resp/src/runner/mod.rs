@@ -218,7 +218,7 @@ impl Runner {
     /// `None` if it takes no envelopes.
     pub fn footing(&self, is_far: bool) -> Option<Footing> {
         let Sitting { history, .. } =
-            self.sitting.filter(|_| self.session().machine().levels.allow(Level::NINE))?;
+            self.sitting.filter(|_| self.session().machine().levels.allow(Level::TEN))?;
         Some(Footing { history, date: self.session().time().as_millis() / 1000, is_far })
     }
 

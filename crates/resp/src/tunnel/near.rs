@@ -97,7 +97,7 @@ impl Link {
 
     /// Says whether it has. There must be room for a frame.
     fn ask_for_footing(&mut self) -> bool {
-        let is_due = self.wants_footing.take_if(|levels| levels.allow(Level::NINE)).is_some();
+        let is_due = self.wants_footing.take_if(|levels| levels.allow(Level::TEN)).is_some();
         if is_due {
             self.wire.put(&ToOwner::TakesFooting);
         }

@@ -188,7 +188,7 @@ impl Dialer {
         let mut stream = timeout(patience, handshake).await.map_err(|_| End::Silent)??;
         let took = began.elapsed();
         let admission = caller.log_in(&mut stream).await?;
-        let asks = self.goes_straight && admission.level >= Level::NINE;
+        let asks = self.goes_straight && admission.level >= Level::TEN;
         self.owner = if asks { Some(Bearings::ask(&mut stream).await?) } else { None };
         Ok((stream, admission, took))
     }
