@@ -1,6 +1,5 @@
 """A spare bundle replaces a replica only on the order of an operator that is not revoked."""
 
-import json
 import re
 import shutil
 import subprocess
@@ -8,14 +7,13 @@ from pathlib import Path
 
 import pytest
 from archives import Archive
-from fleet import KEELBOX, LEVEL
 from installed import install
 from lab import Lab, Labs
 from test_administrators import Administrator, first_of
 from test_archive_drill import recover_all
 from test_archive_recoveries import lose
 from test_ledger_disks import wait_for_replicas
-from test_upgrade import keelbox, settled, started, succeeds
+from test_upgrade import keelbox, succeeds
 from waiting import eventually, within
 
 pytestmark = [pytest.mark.root, pytest.mark.bug("B839")]
@@ -134,32 +132,6 @@ def test_a_bare_spare_replaces_no_replica_though_nobody_is_revoked(labs: Labs) -
     eventually("it is refused", lambda: all(lab.log(it).count("no standing") > 1 for it in others))
     lab.start("ledger-0")
     wait_for_replicas(lab)
-
-
-def test_an_upgrade_is_not_finished_until_a_machine_with_no_warrant_has_one(tmp_path: Path) -> None:
-    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
-    spare, files = tmp_path / "spares/replica-0/1.bundle", tmp_path / "nodes/replica-0"
-    shutil.copy(spare, files / "bundle")
-    shutil.copy(spare.with_name("platform.key"), files)
-    with started(tmp_path, None):
-        settled(tmp_path, tenants=2)
-        refused = keelbox(tmp_path, "upgrade", "finish")
-        assert refused.returncode and "with no warrant: replica-0 at" in refused.stderr, "it is finished"
-        assert json.loads(succeeds(tmp_path, "status", "--json"))["level"] < LEVEL
-        succeeds(tmp_path, "ledger", "replace", "replica-0", "--address=127.0.0.1")
-    with started(tmp_path, None):
-        settled(tmp_path, tenants=2)
-        succeeds(tmp_path, "upgrade", "finish")
-        flags = [f"--bundle={spare}", f"--platform-key={spare.with_name('platform.key')}", "--disk=twin"]
-        with (log := tmp_path / "twin.log").open("w") as out:
-            command = [str(KEELBOX), "ledger", *flags, "--peers=127.0.3.1:7400"]
-            twin = subprocess.Popen(command, cwd=tmp_path, stderr=out)
-        try:
-            assert within(10, lambda: "no standing operator" in log.read_text()), "the twin is let in"
-        finally:
-            twin.kill()
-            twin.wait()
-        succeeds(tmp_path, "can-stop", "replica-1", "--wait")
 
 
 @pytest.mark.bug("B1023")

@@ -94,8 +94,6 @@ impl Admin {
             let trial = Act::Revoke { label: label.clone(), spared: roster.issued_by(label) };
             roster.clone().enact(&Decree::sign(&self.identity, trial)?).map_err(coded)?;
             self.require_choice(&roster, label, with_issued)?;
-            // If some group is down, the revocation must not wait for it.
-            self.try_to_end_spares(&roster).await?;
         }
         let revocation = |roster: &Roster, label: &Label, issued: BTreeSet<Digest>| {
             Ok(Some(Act::Revoke { label: label.clone(), spared: &issued | &roster.appointments() }))
@@ -118,9 +116,6 @@ impl Admin {
                 revocation(now, label, now.issued_by(label))
             })
             .await?;
-        }
-        if !self.is_revoked_credential() && !self.heard_roster().has_ended_spares() {
-            self.end_revoked_spares().await?;
         }
         Ok(self.node.administrators().roster().administrators())
     }

@@ -30,7 +30,6 @@ mod revoke;
 pub mod rewind;
 mod room;
 pub mod seating;
-mod spares_at_level_8;
 mod stopping;
 pub mod survey;
 mod tally;

@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
 use futures::future::join_all;
 use keelbox_ledger_client::GroupStatus;
 use keelbox_machine::level::{Level, Standing};
-use keelbox_seal::{Peer, Power, Role, Serial};
+use keelbox_seal::{Peer, Power, Role};
 use keelbox_wire::Greeting;
 use serde::Serialize;
 use tokio::time::timeout;
@@ -161,31 +161,6 @@ impl Admin {
         self.machine.levels.require(level).map_err(|unmet| Code::Refused.saying(unmet).into())
     }
 
-    /// Level 9 would shut out a replica's later machine that has no warrant, as one that release 0.7.0 put in place.
-    async fn require_warrants(&self) -> Result<()> {
-        let mut bare = BTreeSet::new();
-        for (group, members) in self.ledger.machines_in_use().await.into_iter().enumerate() {
-            let silence =
-                || Code::Unavailable.saying(format!("nothing has changed, since group {group} is silent"));
-            for (name, machine) in members.with_context(silence)? {
-                let has_warrant = self.node.has_met_appointed(&name, &group.to_string(), machine.serial)
-                    && self.heard_roster().has_appointed(&name, machine.serial);
-                if machine.serial != Serial::default() && !has_warrant {
-                    bare.insert(format!("{name} at {}", machine.address.unwrap_or_default()));
-                }
-            }
-        }
-        ensure!(
-            bare.is_empty(),
-            Code::Refused.saying(format!(
-                "nothing has changed, since these replicas run on spare bundles with no warrant: {}. Give each new files, \
-                 with `keelbox ledger replace NAME --address ADDRESS`. It may keep its machine and its disk",
-                Vec::from_iter(bare).join(", ")
-            ))
-        );
-        Ok(())
-    }
-
     /// Raises the fleet to this program's level, and returns once every node has marked its disk. It says whether the
     /// level has risen.
     pub async fn finish_upgrade(&self) -> Result<bool> {
@@ -210,9 +185,6 @@ impl Admin {
             bail!(Code::Unavailable.saying(format!(
                 "nothing has changed, since every node must be running the release of level {level}; {obstacles}"
             )));
-        }
-        if before.level < Some(Level::NINE) {
-            self.require_warrants().await?;
         }
         self.sign_old_revocations().await?;
         self.note_change();

@@ -113,7 +113,6 @@ impl Enclave {
             succession,
             conditions: Mutex::default(),
             pulse: Default::default(),
-            reports: Default::default(),
             inquiry: Default::default(),
             roll_calls: crate::rewind::RollCalls::new(&node, bundle.ledger.groups.len()),
             checks: crate::rewind::Checks::new(&node),

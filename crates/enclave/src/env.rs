@@ -29,7 +29,7 @@ use crate::{
     Condition, Error, Limits, Pulse, Succession,
     ledger_room::LedgerRoom,
     metrics::Metrics,
-    rewind::{Checks, Inquiry, Reports, RollCalls},
+    rewind::{Checks, Inquiry, RollCalls},
     usage::Usage,
 };
 
@@ -77,7 +77,6 @@ pub struct Env {
     pub(crate) chores: Semaphore,
     pub(crate) signals: Arc<Signals>,
     pub(crate) conditions: Mutex<Vec<Condition>>,
-    pub(crate) reports: Reports,
     pub(crate) inquiry: Inquiry,
     pub(crate) checks: Checks,
     pub(crate) roll_calls: RollCalls,

@@ -16,7 +16,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_chain::HostName;
-use keelbox_machine::{Machine, level::Level};
+use keelbox_machine::Machine;
 use keelbox_seal::Revocation;
 use parking_lot::Mutex;
 use tokio::{
@@ -263,7 +263,7 @@ impl Driver<'_> {
 
     /// No batch of a host goes to a leader before this.
     fn introduce(&mut self) {
-        let is_due = self.around.config.presence.is_some() && self.around.machine.levels.allow(Level::NINE);
+        let is_due = self.around.config.presence.is_some();
         let Some(tenure) = self.exchange.leader().filter(|_| is_due) else { return };
         let Landmarks { all, edition, .. } = &*self.around.landmarks[self.number].lock();
         if self.introduced.replace((tenure, *edition)) != Some((tenure, *edition)) {

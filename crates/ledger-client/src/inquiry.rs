@@ -12,8 +12,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use keelbox_chain::{Generation, Head, Record, Rejection, TenantId};
-use keelbox_machine::{Backoff, Machine, level::Level};
-use keelbox_seal::Serial;
+use keelbox_machine::{Backoff, Machine};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -124,27 +123,6 @@ impl Client {
     /// For each group, each member's newest machine that any member which answers knows of. `None` if none answers.
     pub async fn machines_in_use(&self) -> Vec<Option<Vec<(String, Whereabouts)>>> {
         join_all(Vec::from_iter((0..self.groups()).map(|group| self.machines_in(group)))).await
-    }
-
-    /// For level 8. For each replica, the highest serial in use by a machine that may have no appointment. `None` unless some member of
-    /// each group answers.
-    pub async fn unappointed_serials(&self) -> Option<BTreeMap<String, Serial>> {
-        let groups = self.machines_in_use().await;
-        let (node, mut machines) = (self.0.around.directory.node(), BTreeMap::<_, Vec<_>>::new());
-        for (group, members) in groups.into_iter().enumerate() {
-            for (name, Whereabouts { address, serial }) in members? {
-                let has_proof = node.has_met_appointed(&name, &group.to_string(), serial);
-                machines.entry((name, serial)).or_default().push((address, has_proof));
-            }
-        }
-        // Machines that share a name can share a serial too, and the roster's appointment is of only one.
-        machines.retain(|(name, serial), seats| {
-            let is_one = seats.iter().all(|(address, _)| *address == seats[0].0);
-            !(node.administrators().roster().has_appointed(name, *serial)
-                && (is_one || seats.iter().all(|it| it.1)))
-        });
-        // Each replica's highest comes last, and stays.
-        Some(machines.into_keys().collect())
     }
 
     /// The hosts that say that they cannot reach some members of `group`, each with those.
@@ -293,8 +271,7 @@ impl Client {
             true => Inquiry::CopiedTrails { tenant, cursor, until },
             false => Inquiry::Trail { tenant, cursor, until },
         };
-        let first = (!is_copied || self.0.around.machine.levels.allow(Level::NINE)).then_some(None);
-        stream::try_unfold((self.clone(), first, true), move |(client, cursor, is_whole)| async move {
+        stream::try_unfold((self.clone(), Some(None), true), move |(client, cursor, is_whole)| async move {
             let inquirer = &client.0.around.inquirer;
             let Some(cursor) = cursor else {
                 return if is_whole { Ok(None) } else { Err(HistoryError::Missing) };

@@ -4,17 +4,12 @@
 use std::io;
 
 use keelbox_chain::{Milestone, RunId};
-use keelbox_machine::level::Level;
 use keelbox_seal::LedgerId;
 use keelbox_wire::Link;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::{
-    Client, ForceId,
-    group::Surroundings,
-    witness_protocol::{GREETED_WITNESS_SERVICE, WITNESS_SERVICE},
-};
+use crate::{Client, ForceId, group::Surroundings, witness_protocol::WITNESS_SERVICE};
 
 /// The most that a host keeps of one group, and so gives at once.
 pub const MAX_LANDMARKS: usize = 64;
@@ -83,10 +78,7 @@ impl Landmarks {
 
 impl Surroundings {
     pub async fn connect_to_witness(&self, group: usize, member: usize) -> io::Result<Link> {
-        if !self.machine.levels.allow(Level::NINE) {
-            return self.directory.connect(group, member, WITNESS_SERVICE).await;
-        }
-        let link = self.directory.connect(group, member, GREETED_WITNESS_SERVICE).await?;
+        let link = self.directory.connect(group, member, WITNESS_SERVICE).await?;
         let landmarks = self.landmarks[group].lock().all.clone();
         Greeting { landmarks, run: self.config.presence.as_ref().map(|it| it.run) }.send(link).await
     }

@@ -119,23 +119,13 @@ impl Client {
             }
             self.milestones_of(group).lost.entry(*milestone).or_insert_with(Instant::now);
             if self.milestones_of(group).earlier.get_mut(milestone).is_some_and(std::mem::take) {
-                self.note_rewind(group);
+                self.milestones_of(group).rewound_at = Some(Instant::now());
             }
         }
         are_lacking.contains(&true)
     }
 
-    /// The milestones that `group` has been found to lack.
-    pub fn lost_milestones(&self, group: usize) -> Vec<Milestone> {
-        self.milestones_of(group).lost.keys().copied().collect()
-    }
-
-    /// Notes that `group` has gone back while this process ran.
-    pub fn note_rewind(&self, group: usize) {
-        self.milestones_of(group).rewound_at = Some(Instant::now());
-    }
-
-    /// The time since that was last noted of any group.
+    /// The time since any group was last found to have gone back while this process ran.
     pub fn since_rewind(&self) -> Option<Duration> {
         (0..self.groups())
             .filter_map(|group| self.milestones_of(group).rewound_at)

@@ -11,9 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Claims, protocol::Testimony};
 
 /// The service that carries questions to a witness, after a [`Greeting`](crate::Greeting).
-pub const GREETED_WITNESS_SERVICE: &str = "ledger-greeted-witness";
-/// The same at level 8, with no greeting.
-pub const WITNESS_SERVICE: &str = "ledger-witness";
+pub const WITNESS_SERVICE: &str = "ledger-greeted-witness";
 
 /// The most claims in one question, and the most bytes.
 pub const MAX_CLAIMS: usize = 1024;

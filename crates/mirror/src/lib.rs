@@ -147,12 +147,6 @@ impl Mirrors {
             .await;
     }
 
-    /// Returns once the checks that this host makes by itself have ended, the first of them too. It starts none.
-    pub async fn heads_checked(&self) {
-        let mut checked = self.seen().checked_groups.subscribe();
-        let _ = checked.wait_for(|groups| groups.len() == self.host.ledger.groups()).await;
-    }
-
     /// Adds the services that other enclaves ship to and heal from.
     pub fn register(&self, services: &mut Services) {
         let (host, pairs) = (self.host.clone(), self.pairs.clone());

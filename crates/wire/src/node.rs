@@ -119,12 +119,8 @@ impl Services {
         if peer.role != Role::Auditor {
             node.refusals.note(peer, welcome.as_ref().copied());
         }
-        write_two(
-            &mut stream,
-            &welcome,
-            &(node.greeter.greeting(peer), node.serials.response(handshake, hello.level)),
-        )
-        .await?;
+        write_two(&mut stream, &welcome, &(node.greeter.greeting(peer), node.serials.response(handshake)))
+            .await?;
         let (handler, allowance, theirs) = found.map_err(io::Error::other)?;
         node.note_recipient(peer, handshake);
         let stream = node.administrators.guard(peer, certificate, Place::guard(place, stream));
@@ -169,15 +165,14 @@ impl Node {
     /// `via` maps a peer's name or address to the address that is really dialled. Fails if the identity's
     /// certificates or key are malformed.
     pub fn new(machine: Machine, identity: &Identity, via: BTreeMap<String, String>) -> io::Result<Self> {
-        Self::with_warrant(machine, identity, None, Level::FIRST, via)
+        Self::with_warrant(machine, identity, None, via)
     }
 
-    /// The same for a replica, which shows its warrant on every link. Its disk is `marked` with a level.
+    /// The same for a replica, which shows its warrant on every link.
     pub fn with_warrant(
         machine: Machine,
         identity: &Identity,
         warrant: Option<Warrant>,
-        marked: Level,
         via: BTreeMap<String, String>,
     ) -> io::Result<Self> {
         let administrators = Administrators::new(identity.fleet());
@@ -185,13 +180,7 @@ impl Node {
         let (connector, server) = (TlsConnector::from(Arc::new(client)), Arc::new(server));
         Ok(Self(Arc::new(Inner {
             greeter: Greeter::new(machine.levels.clone()),
-            serials: Serials::new(
-                identity.peer.role,
-                administrators.clone(),
-                machine.levels.clone(),
-                marked,
-                warrant,
-            ),
+            serials: Serials::new(identity.peer.role, administrators.clone(), warrant),
             machine,
             me: identity.peer.clone(),
             ledger: identity.ledger(),
@@ -248,11 +237,6 @@ impl Node {
     /// No link to or from an earlier one opens, or carries anything more.
     pub fn note_serial(&self, name: &str, scope: &str, serial: Serial) -> Serial {
         Serial(self.0.serials.note(name, scope, serial).load(Relaxed))
-    }
-
-    /// Whether the machine that this node last met in `scope` has proved an appointment with this serial.
-    pub fn has_met_appointed(&self, name: &str, scope: &str, serial: Serial) -> bool {
-        self.0.serials.has_met_appointed(name, scope, serial)
     }
 
     /// Returns once a peer has turned this node away as an earlier machine.

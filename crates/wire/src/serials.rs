@@ -16,11 +16,11 @@ use std::{
 use keelbox_chain::Digest;
 use keelbox_machine::{
     Stream,
-    level::{Level, Levels, Standing},
+    level::{Level, Standing},
 };
 use keelbox_seal::{Decree, Peer, Role, Roster, Serial, Warrant, WarrantProof};
 use parking_lot::Mutex;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
 use crate::{Administrators, greeting::Welcome, guarded::guarded, tls::Handshake};
@@ -45,9 +45,8 @@ pub(crate) struct Introduction {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Response {
     pub introduction: Introduction,
-    /// Only for a dialler that speaks level 9. It shows who signed the warrant to one that lacks the roster, and can get that only
+    /// It shows who signed the warrant to one that lacks the roster, and can get that only
     /// from a replica.
-    #[serde(deserialize_with = "absent_at_level_8")]
     pub pedigree: Vec<Decree>,
 }
 
@@ -55,15 +54,10 @@ pub(crate) struct Response {
 pub(crate) const MAX_RESPONSE_BYTES: usize = 128 << 10;
 const MAX_PEDIGREE: usize = 100;
 
-fn absent_at_level_8<'de, D: Deserializer<'de>>(rest: D) -> Result<Vec<Decree>, D::Error> {
-    Ok(Vec::deserialize(rest).unwrap_or_default())
-}
-
 pub(crate) struct Serials {
     /// It has an entry at most for each member of each group.
     seats: Mutex<BTreeMap<(String, String), Seat>>,
     administrators: Administrators,
-    rule: Rule,
     /// A command may have no roster, and must not give out a serial that a dead machine has. So it takes the replicas' word.
     is_command: bool,
     warrant: Option<Warrant>,
@@ -74,15 +68,12 @@ pub(crate) struct Serials {
 #[derive(Default)]
 struct Seat {
     heard: BTreeSet<Serial>,
-    /// That of the last machine here to prove an appointment.
-    appointed: Option<Serial>,
     /// The highest of them that counts. It is shared with the open links that it can end.
     newest: Arc<AtomicU32>,
 }
 
 /// The machine at the other end of a link.
 pub(crate) struct Place {
-    name: String,
     serial: Serial,
     /// The one that it has proved to be its own, and its id.
     appointment: Option<(Decree, Digest)>,
@@ -92,41 +83,14 @@ pub(crate) struct Place {
     /// Of its name and the link's scope, if it runs that.
     newest: Option<Arc<AtomicU32>>,
     administrators: Administrators,
-    rule: Rule,
-}
-
-/// Which later machines need a warrant: all of them from level 9 on.
-#[derive(Clone)]
-struct Rule {
-    levels: Levels,
-    /// A start has heard no level yet, so its disk's mark counts too. A host that forges one shuts peers out of its own node,
-    /// which it can do anyway.
-    marked: Level,
-}
-
-impl Rule {
-    fn is_strict(&self) -> bool {
-        self.levels.standing().needed().max(self.marked) >= Level::NINE
-    }
-
-    fn excepts(&self, roster: &Roster, name: &str, serial: Serial) -> bool {
-        serial == Serial::default() || !self.is_strict() && roster.excepts_at_level_8(name, serial)
-    }
 }
 
 impl Serials {
-    pub fn new(
-        role: Role,
-        administrators: Administrators,
-        levels: Levels,
-        marked: Level,
-        warrant: Option<Warrant>,
-    ) -> Self {
-        let (rule, is_command) = (Rule { levels, marked }, !matches!(role, Role::Enclave | Role::Ledger));
+    pub fn new(role: Role, administrators: Administrators, warrant: Option<Warrant>) -> Self {
+        let is_command = !matches!(role, Role::Enclave | Role::Ledger);
         Self {
             seats: Mutex::default(),
             administrators,
-            rule,
             is_command,
             warrant,
             replaced: CancellationToken::new(),
@@ -136,14 +100,14 @@ impl Serials {
     /// Returns the newest serial of this name and scope.
     pub fn note(&self, name: &str, scope: &str, serial: Serial) -> Arc<AtomicU32> {
         let mut seats = self.seats.lock();
-        let Seat { heard, newest, .. } = seats.entry((name.to_owned(), scope.to_owned())).or_default();
+        let Seat { heard, newest } = seats.entry((name.to_owned(), scope.to_owned())).or_default();
         if heard.insert(serial) && heard.len() > MAX_SERIALS {
             heard.pop_first();
         }
         let roster = self.administrators.roster();
         let counts = |it| {
-            self.is_command && roster.excepts_at_level_8(name, it)
-                || self.rule.excepts(&roster, name, it)
+            self.is_command && roster.may_be_a_bare_spare(name, it)
+                || it == Serial::default()
                 || roster.has_appointed(name, it)
         };
         newest.store(heard.iter().rfind(|it| counts(**it)).map_or(0, |it| it.0), Relaxed);
@@ -155,11 +119,10 @@ impl Serials {
         Introduction { endings: self.administrators.roster().endings(), warrant }
     }
 
-    /// For a dialler whose release has this level.
-    pub fn response(&self, handshake: &Handshake, theirs: Level) -> Response {
-        let warrant = self.warrant.as_ref().filter(|_| theirs >= Level::NINE);
-        let mut pedigree =
-            warrant.map(|it| self.administrators.roster().pedigree_of(it.appointment())).unwrap_or_default();
+    pub fn response(&self, handshake: &Handshake) -> Response {
+        let pedigree =
+            self.warrant.as_ref().map(|it| self.administrators.roster().pedigree_of(it.appointment()));
+        let mut pedigree = pedigree.unwrap_or_default();
         pedigree.truncate(MAX_PEDIGREE);
         Response { introduction: self.introduction(handshake), pedigree }
     }
@@ -181,35 +144,24 @@ impl Serials {
         let shown = shown.filter(|it| self.administrators.prove_themselves(it)).unwrap_or_default();
         let mut place = Place {
             shown: shown.into_iter().map(|it| (it.id(), it)).collect(),
-            name: name.clone(),
             serial,
             appointment: decree.map(|it| (it.clone(), it.id())),
             newest: None,
             administrators: self.administrators.clone(),
-            rule: self.rule.clone(),
         };
         if place.counts()
             && let Some((_, scope)) = service.and_then(|it| it.split_once('/'))
         {
             place.newest = Some(self.note(name, scope, serial));
-            self.seats.lock().entry((name.clone(), scope.to_owned())).or_default().appointed =
-                decree.map(|_| serial);
         }
         Some(place)
-    }
-
-    pub fn has_met_appointed(&self, name: &str, scope: &str, serial: Serial) -> bool {
-        self.seats
-            .lock()
-            .get(&(name.to_owned(), scope.to_owned()))
-            .is_some_and(|it| it.appointed == Some(serial))
     }
 
     /// A replica that lacks a revocation, or the fleet's level, may have taken a machine that does not count for the later one.
     pub fn hear(&self, peer: &Peer, welcome: &Welcome, standing: &Standing, theirs: Option<&Introduction>) {
         if peer.role == Role::Ledger
             && welcome.as_ref().is_err_and(|why| why == REPLACED)
-            && (standing.needed() >= Level::NINE || !self.rule.is_strict())
+            && standing.needed() >= Level::NINE
             && theirs.is_none_or(|it| it.endings >= self.administrators.roster().endings())
         {
             self.replaced.cancel();
@@ -231,7 +183,6 @@ impl Place {
         self.serial == Serial::default() || {
             let roster = self.administrators.roster();
             self.appointment.as_ref().is_some_and(|(_, id)| roster.has_standing(*id))
-                || self.rule.excepts(&roster, &self.name, self.serial)
                 || self.is_shown_to_count(&roster)
         }
     }

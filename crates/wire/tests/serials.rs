@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use keelbox_chain::Digest;
-use keelbox_machine::{Machine, level::Level};
+use keelbox_machine::Machine;
 use keelbox_seal::{Act, Authority, Decree, Identity, LedgerId, Peer, Role, Serial, Warrant};
 use keelbox_wire::{Node, Services};
 
 struct Fleet {
     authority: Authority,
-    machine: Machine,
     host: Node,
     /// The longest name makes the longest greeting.
     replica: Peer,
@@ -19,9 +18,8 @@ impl Fleet {
     fn new() -> Self {
         let authority = Authority::generate(&Machine::os());
         let host = authority.identity(&Machine::os(), Peer::new(Role::Enclave, "host"));
-        let machine = Machine::os();
-        let host = Node::new(machine.clone(), &host, BTreeMap::new()).unwrap();
-        Self { authority, machine, host, replica: Peer::new(Role::Ledger, "r".repeat(63)) }
+        let host = Node::new(Machine::os(), &host, BTreeMap::new()).unwrap();
+        Self { authority, host, replica: Peer::new(Role::Ledger, "r".repeat(63)) }
     }
 
     /// Starts a machine that offers `service`, and returns its address.
@@ -45,7 +43,7 @@ impl Fleet {
         let (listener, mut services) = (os.net.listen("127.0.0.1:0").await.unwrap(), Services::new());
         services.add(service, &[Role::Enclave], |_, _| async {});
         let address = listener.address();
-        let node = Node::with_warrant(os, &identity, warrant, Level::FIRST, BTreeMap::new()).unwrap();
+        let node = Node::with_warrant(os, &identity, warrant, BTreeMap::new()).unwrap();
         node.administrators().learn(roster);
         tokio::spawn(node.serve(listener, services));
         address
@@ -59,40 +57,12 @@ impl Fleet {
 #[tokio::test]
 async fn a_later_machine_shuts_out_nobody_in_a_group_that_it_does_not_run() {
     let fleet = Fleet::new();
-    let (later, sibling) = (fleet.start(1, None, "ledger/0").await, fleet.start(0, None, "ledger/1").await);
+    let (later, sibling) =
+        (fleet.start(1, Some("admin"), "ledger/0").await, fleet.start(0, None, "ledger/1").await);
     assert!(!fleet.reaches(&later, "ledger/1").await);
     assert!(fleet.reaches(&sibling, "ledger/1").await);
-    assert!(fleet.reaches(&fleet.start(2, None, "ledger/1").await, "ledger/1").await);
+    assert!(fleet.reaches(&fleet.start(2, Some("admin"), "ledger/1").await, "ledger/1").await);
     assert!(!fleet.reaches(&sibling, "ledger/1").await);
-}
-
-#[tokio::test]
-async fn once_spares_are_ended_at_level_8_only_the_machine_in_use_and_an_appointed_one_count() {
-    let fleet = Fleet::new();
-    let operator = fleet.authority.identity(&Machine::os(), Peer::new(Role::Administrator, "admin"));
-    let (in_use, spare) = (fleet.start(1, None, "ledger/0").await, fleet.start(3, None, "ledger/0").await);
-    assert!(fleet.reaches(&spare, "ledger/0").await);
-    let ending = Act::EndSpares { in_use: [(fleet.replica.name.clone(), Serial(1))].into() };
-    fleet.host.administrators().learn(&[Decree::sign(&operator, ending).unwrap()]);
-    assert!(!fleet.reaches(&spare, "ledger/0").await);
-    assert!(fleet.reaches(&in_use, "ledger/0").await);
-    assert!(fleet.reaches(&fleet.start(2, Some(&"o".repeat(63)), "ledger/0").await, "ledger/0").await);
-    assert!(!fleet.reaches(&fleet.start(2, None, "ledger/0").await, "ledger/0").await);
-    assert!(!fleet.reaches(&in_use, "ledger/0").await);
-}
-
-/// B1285.
-#[tokio::test]
-async fn one_machines_appointment_is_not_taken_for_its_siblings() {
-    let fleet = Fleet::new();
-    for (scope, appointed_by) in [("0", Some("admin")), ("1", None)] {
-        let service = &format!("ledger/{scope}");
-        assert!(fleet.reaches(&fleet.start(1, appointed_by, service).await, service).await);
-        assert_eq!(
-            fleet.host.has_met_appointed(&fleet.replica.name, scope, Serial(1)),
-            appointed_by.is_some()
-        );
-    }
 }
 
 #[tokio::test]
@@ -103,16 +73,14 @@ async fn an_appointment_is_taken_from_a_link() {
 }
 
 #[tokio::test]
-async fn from_level_9_on_no_later_machine_counts_without_a_warrant() {
+async fn no_later_machine_counts_without_a_warrant() {
     let fleet = Fleet::new();
     let (first, spare) = (fleet.start(0, None, "ledger/0").await, fleet.start(2, None, "ledger/0").await);
-    let link = fleet.host.connect(&spare, &fleet.replica, "ledger/0").await.unwrap();
-    assert!(!fleet.reaches(&first, "ledger/0").await);
-    fleet.machine.levels.hear_at_least(Level::NINE);
-    assert!(link.split::<u8, u8>().0.send(&0).await.is_err());
     assert!(!fleet.reaches(&spare, "ledger/0").await);
     assert!(fleet.reaches(&first, "ledger/0").await);
-    assert!(fleet.reaches(&fleet.start(1, Some("admin"), "ledger/0").await, "ledger/0").await);
+    assert!(fleet.reaches(&fleet.start(1, Some(&"o".repeat(63)), "ledger/0").await, "ledger/0").await);
+    assert!(!fleet.reaches(&fleet.start(1, None, "ledger/0").await, "ledger/0").await);
+    assert!(!fleet.reaches(&first, "ledger/0").await);
 }
 
 #[tokio::test]
@@ -129,7 +97,6 @@ async fn a_machine_of_another_ledger_gets_no_link_and_shuts_nobody_out() {
 #[tokio::test]
 async fn a_node_with_no_roster_is_shown_who_issued_a_warrants_signer() {
     let (fleet, os) = (Fleet::new(), Machine::os());
-    fleet.machine.levels.hear_at_least(Level::NINE);
     let first = fleet.authority.identity(&os, Peer::new(Role::Administrator, "admin"));
     let (mut signer, mut roster) = (first.clone(), Vec::new());
     for label in ["leaver", "deputy", "third"] {

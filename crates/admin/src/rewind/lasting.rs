@@ -56,7 +56,7 @@ impl Admin {
         let heard = self.of_ledger(self.ledger.heard_by(self.ledger.group_of(&descriptor.name))).await?;
         let mut unheard = Vec::from_iter(descriptor.holders().cloned());
         unheard.retain(|host| heard.iter().all(|it| it.host != *host));
-        for host in unheard.clone().into_iter().filter(|_| self.has_rolls()) {
+        for host in unheard.clone() {
             if self.of_ledger(self.ledger.has_mustered(&descriptor.name, host.clone())).await? {
                 unheard.retain(|it| *it != host);
             }

@@ -372,19 +372,15 @@ impl Admin {
         stream::iter(checks).buffer_unordered(NAMES_AT_ONCE).try_collect().await
     }
 
-    /// Fails if `host` has seen what the ledger has lost, by its own word or, if it is silent, by what it has told the others.
+    /// Fails if `host` has seen what the ledger has lost, by its own word or, if it is silent, by what it has told the ledger.
     pub(crate) async fn require_keeps_nothing_lost(&self, host: &HostName) -> Result<()> {
-        let (own, others): (BTreeSet<_>, _) =
-            self.running_places().await?.into_iter().partition(|it| it.host == *host);
+        let mut own = self.running_places().await?;
+        own.retain(|it| it.host == *host);
         let answers = self.lost(&own, None, ORDER).await;
         let lost = answers.iter().flat_map(|it| &it.lost).find(|lost| lost.refuses);
         let mut name = lost.map(|lost| lost.head.descriptor().name.clone());
         if name.is_none() && !answers.iter().any(|it| it.is_whole) {
             name = self.lost_tenant_on(host).await?;
-            for (_, outcome) in self.ask_all(&others, Order::ReportedBy(host.clone()), QUESTION).await {
-                let Outcome::Sightings(sightings) = outcome else { continue };
-                name = name.or(sightings.into_iter().next().map(|it| it.name));
-            }
         }
         name.map_or(Ok(()), |name| {
             bail!("{LEDGER_WENT_BACK}, and {host} keeps what it has lost of {name}; run `keelbox reinstate` first, or add --force")

@@ -7,7 +7,6 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use keelbox_chain::{HostName, TenantName};
 use keelbox_enclave::admin::require_free;
 use keelbox_ledger_client::{About, GroupStatus};
-use keelbox_machine::level::Level;
 use keelbox_seal::Power;
 use tokio::time::{Instant, sleep};
 
@@ -24,13 +23,9 @@ pub(super) fn is_kept(keeper: &HostName, name: &TenantName) -> Error {
 }
 
 impl Admin {
-    pub(super) fn has_rolls(&self) -> bool {
-        self.machine.levels.allow(Level::NINE)
-    }
-
     /// Before a name is denied. A leader that has just begun may not have the landmarks of the hosts that run.
     pub(crate) async fn require_unknown(&self, name: &TenantName) -> Result<()> {
-        if self.has_rolls() && self.identity.peer.role.may(Power::Look) {
+        if self.identity.peer.role.may(Power::Look) {
             self.of_ledger(self.until_hosts_are_heard(self.ledger.group_of(name))).await?;
         }
         self.require_not_lost(std::slice::from_ref(name)).await
@@ -61,13 +56,13 @@ impl Admin {
                 (Err(wait), _) => return Err(anyhow!(Code::Unavailable.saying(format!("{name}: {wait}")))),
             }
         };
-        let checks = Vec::from_iter(names.iter().filter(|_| self.has_rolls()).cloned().map(check));
+        let checks = Vec::from_iter(names.iter().cloned().map(check));
         stream::iter(checks).buffer_unordered(NAMES_AT_ONCE).try_collect().await
     }
 
     /// One that `host` has last reported, and that the ledger still lacks.
     pub(super) async fn lost_tenant_on(&self, host: &HostName) -> Result<Option<TenantName>> {
-        for group in (0..self.ledger.groups()).filter(|_| self.has_rolls()) {
+        for group in 0..self.ledger.groups() {
             for (_, name, tenant) in
                 self.of_ledger(self.ledger.roll(group, About::Keeper(host.clone()))).await?.kept
             {
@@ -81,8 +76,7 @@ impl Admin {
 
     /// The hosts that any of these groups has not heard since it was forced. It takes no new tenant until it has.
     pub async fn unheard_since_forcing(&self, groups: &[GroupStatus]) -> BTreeSet<HostName> {
-        let forced =
-            groups.iter().filter(|it| self.has_rolls() && it.leader.is_some() && !forcings(it).is_empty());
+        let forced = groups.iter().filter(|it| it.leader.is_some() && !forcings(it).is_empty());
         let ask =
             |it: &GroupStatus| tokio::time::timeout(QUESTION, self.ledger.roll(it.group, About::Nothing));
         join_all(Vec::from_iter(forced.map(ask)))

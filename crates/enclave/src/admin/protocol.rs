@@ -64,9 +64,9 @@ pub enum Order {
     Seen(Vec<(TenantName, TenantId)>),
     /// The commits that this host has beyond a head.
     Beyond(Head),
-    /// The living tenants of these names that this host has seen or been told of, whatever the ledger has.
+    /// The living tenants of these names that this host has seen, whatever the ledger has.
     Sightings(Vec<TenantName>),
-    /// The lost tenants that this other host has reported.
+    /// Only release 0.9.0 asks this, and is told of none.
     ReportedBy(HostName),
     Reinstate(Box<Reinstatement>),
     /// What `Discard` would give up.

@@ -401,11 +401,6 @@ impl Lifecycle {
             let mirrors =
                 Vec::from_iter(head.descriptor().mirrors.iter().filter(|it| **it != self.env.me.host));
             self.env.require_no_later_stamp(head, &mirrors, patience).await?;
-        } else if head.descriptor().owner.run == self.env.me.run
-            && self.drained.is_none()
-            && self.env.is_at_level_8()
-        {
-            Box::pin(self.env.require_no_stamp_in_doubt(head)).await?;
         }
         Ok(())
     }
@@ -420,7 +415,6 @@ impl Lifecycle {
         if let Some(earlier) = self.access.replace(serving.access.clone()) {
             earlier.give_way_to(Some(&serving.access));
         }
-        self.env.mirrors.settle_rewinds(&head);
         self.served = Some(head);
         self.entry.is_unproven.store(false, Relaxed);
         let ended = self.committer.run(serving.clone(), key);

@@ -1,7 +1,7 @@
 //! A host that has found the ledger to have gone back tells the hosts that could not know.
 //!
 //! The holders that the ledger now names may never have seen the lost head, so they are shown it, and check it for
-//! themselves. Where the ledger has lost a whole tenant, [it is told](super::names) itself, or at level 8 every host is.
+//! themselves. Where the ledger has lost a whole tenant, [it is told](super::names) itself.
 //! The alarm is repeated for as long as it is true, and nothing is sent while all is well.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -16,14 +16,14 @@ use tokio::{sync::Notify, time::sleep};
 use super::Sighting;
 use crate::Env;
 
-pub(super) const SERVICE: &str = "lost-heads";
+const SERVICE: &str = "lost-heads";
 pub(super) const REPEAT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Alarm {
-    pub heads: Vec<Head>,
-    /// Empty from level 9 on.
-    pub missing: Vec<Sighting>,
+struct Alarm {
+    heads: Vec<Head>,
+    /// Empty. It keeps its place.
+    missing: Vec<Sighting>,
 }
 
 pub(super) fn register(env: &Arc<Env>, services: &mut Services) {
@@ -50,10 +50,8 @@ async fn repeat_while_disputed(env: &Env) {
     while seen.has_lost(|lost| lost.refuses) {
         let mut hosts = env.ledger.hosts().await;
         hosts.retain(|info| info.owner.host != env.me.host && !info.revoked);
-        let (mut heads, mut missing) = (BTreeMap::<HostName, Vec<Head>>::new(), env.found_missing());
-        if !env.is_at_level_8() {
-            missing.drain(..).for_each(|it| env.roll_calls.wake(env.ledger.group_of(&it.name)));
-        }
+        env.found_missing().iter().for_each(|it| env.roll_calls.wake(env.ledger.group_of(&it.name)));
+        let mut heads = BTreeMap::<HostName, Vec<Head>>::new();
         for lost in seen.lost().into_iter().filter(|lost| lost.refuses) {
             for host in lost.in_ledger.iter().flat_map(|head| head.descriptor().holders()) {
                 heads.entry(host.clone()).or_default().push(lost.head.clone());
@@ -61,21 +59,18 @@ async fn repeat_while_disputed(env: &Env) {
         }
         let calls = hosts.iter().filter_map(|info| {
             let (host, address) = (&info.owner.host, &info.owner.address);
-            let alarm = Alarm { heads: heads.remove(host).unwrap_or_default(), missing: missing.clone() };
-            let is_empty = alarm.heads.is_empty() && alarm.missing.is_empty();
-            (!is_empty)
-                .then(|| links.at(address, &Peer::new(Role::Enclave, host.as_str())).call(alarm, REPEAT))
+            let alarm = Alarm { heads: heads.remove(host)?, missing: Vec::new() };
+            Some(links.at(address, &Peer::new(Role::Enclave, host.as_str())).call(alarm, REPEAT))
         });
         tokio::join!(join_all(calls.collect::<Vec<_>>()), sleep(REPEAT));
     }
 }
 
 impl Env {
-    fn hear(&self, Alarm { heads, missing }: Alarm) {
+    fn hear(&self, Alarm { heads, .. }: Alarm) {
         let seen = self.mirrors.seen();
         let is_news =
             |head: &&Head| !seen.lost_named(&head.descriptor().name).iter().any(|it| it.head == **head);
         heads.iter().filter(is_news).for_each(|head| seen.note_doubt(head));
-        self.reports.hear(missing);
     }
 }

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
-    LEDGER_WENT_BACK, Sighting, cannot_recall, level8,
+    LEDGER_WENT_BACK, cannot_recall,
     stamps::{self, Stamps},
     voids,
 };
@@ -42,7 +42,6 @@ pub(crate) struct Checks {
     links: rpc::Clients<Head, Result<Beyond, Error>>,
     pub(super) stamp_links: rpc::Clients<Head, Result<Option<Stamps>, Error>>,
     pub(super) void_links: rpc::Clients<(TenantName, Vec<Digest>), bool>,
-    pub(super) missing_links: rpc::Clients<(), Vec<Sighting>>,
     looks: Semaphore,
     /// The generations that the ledger has turned a fence after away. Another try would cost it a close for nothing.
     failed: Mutex<BTreeMap<TenantId, (Generation, ForceId)>>,
@@ -57,7 +56,6 @@ impl Checks {
             links,
             stamp_links: rpc::Clients::new(node, stamps::SERVICE),
             void_links: rpc::Clients::new(node, voids::SERVICE),
-            missing_links: rpc::Clients::new(node, level8::MISSING_SERVICE),
             looks,
             failed: Mutex::default(),
             shown: Mutex::default(),

@@ -63,9 +63,6 @@ pub(super) async fn run(env: Arc<Env>) {
         loop {
             let round = std::mem::take(&mut *inquiry.next.lock());
             let sightings = ask_all(&env, &links, round.keys().cloned().collect()).await;
-            if env.is_at_level_8() {
-                env.reports.hear(sightings.clone());
-            }
             for sighting in sightings {
                 round.get(&sighting.name).inspect(|it| it.send_modify(|found| found.push(sighting.clone())));
             }

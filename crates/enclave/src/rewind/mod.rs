@@ -10,7 +10,6 @@ mod cut_off;
 mod forced;
 mod holders;
 mod inquiry;
-mod level8;
 mod names;
 mod reinstate;
 mod saved;
@@ -25,9 +24,7 @@ use keelbox_mirror::{Lost, Reading};
 use keelbox_wire::Services;
 use tokio::{sync::Notify, time::timeout};
 
-pub(crate) use self::{
-    cut_off::list_folders, forced::Checks, inquiry::Inquiry, level8::Reports, names::RollCalls,
-};
+pub(crate) use self::{cut_off::list_folders, forced::Checks, inquiry::Inquiry, names::RollCalls};
 pub use self::{
     forced::AWAITS_HOLDERS,
     names::{Sighting, require_free},
@@ -42,7 +39,6 @@ pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
     alarm::register(&enclave.env, services);
     forced::register(&enclave.env, services);
     inquiry::register(&enclave.env, services);
-    level8::start(&enclave.env, services);
     names::register(&enclave.env, services);
     stamps::register(&enclave.env, services);
     voids::register(&enclave.env, services);
@@ -63,10 +59,7 @@ async fn refuse_disputed(enclave: Enclave) {
     env.succession.spawn(alarm::sound(env.clone(), alarm.clone()));
     loop {
         for name in env.mirrors.seen().newly_disputed().await {
-            let tenant = enclave.entry(&name);
-            if !level8::awaits_repair(&tenant) {
-                tenant.order(Order::Recheck);
-            }
+            enclave.entry(&name).order(Order::Recheck);
         }
         alarm.notify_one();
     }

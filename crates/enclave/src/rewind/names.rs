@@ -140,9 +140,6 @@ pub fn require_free(roll: &Roll) -> Result<(), Error> {
 impl Env {
     /// Gives `group` this host's inventory if it needs one, and calls the unheard. Returns whether to look again soon.
     async fn answer_the_roll(&self, group: usize) -> bool {
-        if self.is_at_level_8() {
-            return false;
-        }
         let (me, mut others) = (&self.me.host, self.mirrors.other_hosts());
         let Roll { newest, unheard, kept } = self.ledger.roll(group, About::Keeper(me.clone())).await;
         let (own, is_whole) = self.kept_of(group);
@@ -182,9 +179,6 @@ impl Env {
 
     /// Fails if a host keeps a lost tenant of that name, or has not been heard since its group was forced.
     pub(super) async fn require_no_keeper(&self, name: &TenantName) -> Result<(), Error> {
-        if self.is_at_level_8() {
-            return Box::pin(self.require_roll_called(name)).await;
-        }
         let group = self.ledger.group_of(name);
         let roll = timeout(self.limits.boot_wait, self.ledger.roll(group, About::Name(name.clone()))).await;
         let roll = roll.map_err(|_| ledger_out_of_reach())?;
@@ -215,10 +209,9 @@ impl Env {
             .collect()
     }
 
-    /// The living tenants of these names that this host has seen or been told of. It needs no ledger.
+    /// The living tenants of these names that this host has seen. It needs no ledger.
     pub fn sightings(&self, names: &[TenantName]) -> Vec<Sighting> {
         let seen = names.iter().flat_map(|name| self.mirrors.seen().named(name));
-        let own = seen.filter(|it| !it.head().is_deleted()).map(|it| self.sighting(it.head()));
-        own.chain(names.iter().flat_map(|name| self.reports.named(name))).collect()
+        seen.filter(|it| !it.head().is_deleted()).map(|it| self.sighting(it.head())).collect()
     }
 }

@@ -1,5 +1,5 @@
 //! `<disk>/reports`, which keeps from one process to the next what a ledger that goes back would not say again: the
-//! revocations, and at level 8 other hosts' reports of lost tenants. A fleet that has had neither has no such file.
+//! revocations. A fleet that has had none has no such file.
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
@@ -18,6 +18,7 @@ const RETRY: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Saved {
     revocations: Vec<Revocation>,
+    /// Only earlier releases wrote any.
     sightings: BTreeSet<Sighting>,
 }
 
@@ -31,12 +32,11 @@ pub(super) async fn keep(env: Arc<Env>) {
     };
     let mut saved = read(&env, file.clone()).await;
     env.ledger.remember(&saved.revocations);
-    env.reports.begin_with(saved.sightings.clone());
     let mut revocations = env.ledger.revocations();
     loop {
         let known = Saved {
             revocations: revocations.borrow_and_update().values().cloned().collect(),
-            sightings: env.reports.all(),
+            sightings: BTreeSet::new(),
         };
         if known != saved {
             let file = file.clone();
@@ -52,7 +52,6 @@ pub(super) async fn keep(env: Arc<Env>) {
         tokio::select! {
             biased;
             () = env.stopping.cancelled() => return,
-            () = env.reports.changed.notified() => {}
             _ = revocations.changed() => {}
         }
     }

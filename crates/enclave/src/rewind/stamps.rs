@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::{Env, Error, checked, chores::contained, ledger_out_of_reach, serving::Serving};
 
 pub(super) const SERVICE: &str = "stamps-beyond";
-pub(super) const HOLDER_DEADLINE: Duration = Duration::from_secs(2);
+const HOLDER_DEADLINE: Duration = Duration::from_secs(2);
 /// The same, for a holder that is known to run.
 pub(super) const RUNNING_HOLDER_DEADLINE: Duration = Duration::from_secs(20);
 /// The same, for a holder whose links were up a moment ago.
@@ -76,15 +76,7 @@ impl Env {
         if head.is_deleted() {
             return Ok(());
         }
-        let (stamps, are_all) = self.stamps_of(head, others, patience).await?;
-        self.require_not_behind(head, stamps).await?;
-        if self.is_at_level_8() {
-            Box::pin(self.require_all_heard_after_a_rewind(head, are_all)).await?;
-        }
-        Ok(())
-    }
-
-    pub(super) async fn require_not_behind(&self, head: &Head, stamps: Stamps) -> Result<(), Error> {
+        let stamps = self.stamps_of(head, others, patience).await?;
         let is_doubted = timeout(self.limits.boot_wait, self.doubt_if_behind(head, stamps)).await;
         match is_doubted.map_err(|_| ledger_out_of_reach())?? {
             Some(fresh) => self.require_nothing_beyond(&fresh).await,
@@ -118,15 +110,14 @@ impl Env {
         Ok(None)
     }
 
-    /// The stamps here and on `others`, and whether those that answered have each acknowledged write between them. A holder
-    /// that is silent is left out, since a power cut that leaves a host dead must stop nobody. This host's own disk is
-    /// awaited, unless it has bad blocks, which may last for ever.
-    pub(super) async fn stamps_of(
+    /// The stamps here and on `others`. A holder that is silent is left out, since a power cut that leaves a host dead must
+    /// stop nobody. This host's own disk is awaited, unless it has bad blocks, which may last for ever.
+    async fn stamps_of(
         &self,
         head: &Head,
         others: &[&HostName],
         patience: Duration,
-    ) -> Result<(Stamps, bool), Error> {
+    ) -> Result<Stamps, Error> {
         let ask = async |host: &HostName| {
             if *host == self.me.host {
                 return self.own_stamps(head.clone()).await.map(Some);
@@ -148,7 +139,7 @@ impl Env {
             asked.into_iter().map(|host| ask(host).map(move |answer| (host, answer))),
         );
         let (mut answers, mut failure, count) = (Vec::new(), None, holders().count());
-        let (mut heard, mut unread_copies) = (Vec::new(), 0);
+        let mut heard = Vec::new();
         let are_all = |answers: &[Option<Stamps>]| {
             answers.len() == count || answers.iter().flatten().count() >= (count - 1).max(1)
         };
@@ -163,10 +154,7 @@ impl Env {
                     answers.extend(answer);
                 }
                 Some((_, Err(refusal @ Error::Refused(_)))) => return Err(refusal),
-                Some((host, Err(error))) if error == unread() => {
-                    heard.push(host);
-                    unread_copies += 1;
-                }
+                Some((host, Err(error))) if error == unread() => heard.push(host),
                 Some((_, Err(error))) => failure = Some(error),
                 None => break,
             }
@@ -174,14 +162,9 @@ impl Env {
         if !are_all(&answers) {
             // Their landmarks then reach the ledger before any fence does.
             self.mirrors.borrow_memos(&heard).await;
-            if unread_copies > 0 && self.is_at_level_8() && self.are_rewinds_settled(head).await? {
-                answers.extend(vec![Some(Vec::new()); unread_copies]);
-            }
+            failure.map_or(Ok(()), Err)?;
         }
-        let are_all = are_all(&answers);
-        failure
-            .filter(|_| !are_all)
-            .map_or(Ok((answers.into_iter().flatten().flatten().collect(), are_all)), Err)
+        Ok(answers.into_iter().flatten().flatten().collect())
     }
 
     /// `None` from an emptied disk, which proves nothing.

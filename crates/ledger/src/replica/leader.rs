@@ -378,10 +378,9 @@ impl Proposer<'_> {
 
     /// A write with the starts and the hosts that the log has yet to name.
     fn muster(&self) -> Option<Write> {
-        let level = self.level(!self.incarnation.owed().is_empty());
         let (state, presence) = (self.incarnation.store.state.lock(), self.leader.presence.lock());
         let hosts = state.stored.rewinds.muster.news(&self.starts, presence.hosts())?;
-        (level >= Level::NINE).then(|| Write::Muster(self.starts.clone(), hosts))
+        Some(Write::Muster(self.starts.clone(), hosts))
     }
 
     /// A new fleet begins at its own release's level, and so has no upgrade to finish. A forced group may be as

@@ -47,7 +47,7 @@ use std::{
 
 pub use config::{ReplicaConfig, Retention};
 use futures::future::join_all;
-use keelbox_ledger_client::witness_protocol::{GREETED_WITNESS_SERVICE, WITNESS_SERVICE};
+use keelbox_ledger_client::witness_protocol::WITNESS_SERVICE;
 use keelbox_machine::{Machine, level::mark};
 use keelbox_seal::{Bundle, Label, Power, Role};
 use keelbox_wire::{Node, Services};
@@ -121,13 +121,11 @@ impl Replica {
         let is_run = |group| config.group.map_or(!is_apart(group), |only| only == group);
         let memberships = memberships(&config.bundle, config.group, is_run)?;
         let (os, bundle, disk) = (machine.clone(), config.bundle.clone(), config.disk.clone());
-        let marked =
-            machine.blocking(move || claim(&os, &bundle, &disk).map(|()| mark::read(&os, &disk))).await?;
+        machine.blocking(move || claim(&os, &bundle, &disk)).await?;
         let node = Node::with_warrant(
             machine.clone(),
             &config.bundle.identity,
             config.bundle.warrant.clone(),
-            marked,
             config.via.clone(),
         )?;
         let listener = machine.net.listen(&config.listen).await.map_err(|error| {
@@ -259,7 +257,6 @@ fn services(groups: &Groups, stopping: &CancellationToken) -> Services {
     }
     serve!(BATCH_SERVICE, &clients_and(Role::Archiver), clients::serve);
     serve!(WITNESS_SERVICE, &[Role::Enclave], witnessing::serve);
-    serve!(GREETED_WITNESS_SERVICE, &[Role::Enclave], witnessing::greet_and_serve);
     serve!(INQUIRY_SERVICE, &clients_and(Role::Ledger), inquiries::serve);
     serve!(messages::CALL_SERVICE, &[Role::Ledger], peers::serve);
     serve!(messages::STREAM_SERVICE, &[Role::Ledger], stream::serve);

@@ -7,7 +7,6 @@
 use std::{collections::BTreeMap, io, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use keelbox_machine::level::Level;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -32,10 +31,8 @@ const ROOM_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) struct Offers(Mutex<BTreeMap<usize, (u64, Bytes)>>);
 
 impl Incarnation {
-    /// At level 8 nothing would end that.
     pub fn lacks_trail(&self) -> bool {
         self.store.trail.lacks_copies()
-            && self.group.process.machine.levels.standing().needed() >= Level::NINE
     }
 
     pub async fn offer_trail(&self, peer: usize, after: Option<Source>) -> Result<Reply, Refusal> {
@@ -63,10 +60,8 @@ impl Incarnation {
 
 /// Returns once there is nothing to copy.
 pub(super) async fn run(incarnation: &Incarnation, raft: &Raft) -> io::Result<()> {
-    let Incarnation { group, store, .. } = incarnation;
-    while store.lost.is_set()
-        || store.trail.lacks_copies() && !group.process.machine.levels.allow(Level::NINE)
-    {
+    let Incarnation { store, .. } = incarnation;
+    while store.lost.is_set() {
         sleep(ROUND_INTERVAL).await;
     }
     if !store.trail.lacks_copies() {

@@ -35,15 +35,8 @@ const PAGE_ANCHORS: usize = 8192;
 /// The time that an enclave has to send its greeting.
 const GREETING_DEADLINE: Duration = Duration::from_secs(10);
 
-/// Hands an enclave's link to the witness loop, at level 8.
+/// Hands an enclave's link to the witness loop, which gives testimony on it only once it has the host's landmarks.
 pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Result<()> {
-    let witness = group.await_incarnation().await?.witness.clone();
-    witness.serve(peer.name, link.into(), Arc::new(true.into())).await;
-    Ok(())
-}
-
-/// The same, for a link that gets testimony only once the witness has its host's landmarks.
-pub(super) async fn greet_and_serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Result<()> {
     let (greeting, link) = timeout(GREETING_DEADLINE, Greeting::receive(link)).await??;
     let incarnation = group.await_incarnation().await?;
     let (witness, is_cleared) = (incarnation.witness.clone(), Arc::new(AtomicBool::default()));

@@ -5,7 +5,7 @@ use keelbox_ledger::Writer;
 use keelbox_ledger_client::{
     Client, ClientConfig, Forbidden, ForceId, Greeting, Landmark, Verdict, Waiver,
     directory::service_of,
-    witness_protocol::{GREETED_WITNESS_SERVICE, Question, Testified},
+    witness_protocol::{Question, Testified, WITNESS_SERVICE},
 };
 use keelbox_machine::{
     memory::MemoryDisk,
@@ -54,7 +54,7 @@ impl Cluster {
 
     /// Whether a witness testifies to this run of a host.
     async fn testifies(&self, member: usize, run: u8, landmarks: &[Landmark]) -> bool {
-        let (to, service) = (&self.layout.replicas[member], service_of(GREETED_WITNESS_SERVICE, 0));
+        let (to, service) = (&self.layout.replicas[member], service_of(WITNESS_SERVICE, 0));
         let (node, peer) = (self.node(Peer::new(Role::Enclave, "host")), Peer::new(Role::Ledger, &to.name));
         let greeting = Greeting { landmarks: landmarks.to_vec(), run: Some(RunId([run; 16])) };
         let link = greeting.send(node.connect(&to.address, &peer, &service).await.unwrap()).await;

@@ -5,7 +5,7 @@ use std::io;
 use keelbox_chain::Record;
 use keelbox_ledger::Writer;
 use keelbox_ledger_client::{
-    Claim, Claims, Load, Outcome, Verdict,
+    Claim, Claims, Greeting, Load, Outcome, Verdict,
     directory::service_of,
     witness_protocol::{
         MAX_CLAIMS, MAX_LINKS, MAX_PIPES, MAX_QUESTIONS, Question, Testified, WITNESS_SERVICE,
@@ -31,7 +31,9 @@ impl Asker {
         let (to, service) = (&cluster.layout.replicas[member], service_of(WITNESS_SERVICE, 0));
         let link =
             cluster.node(peer).connect(&to.address, &Peer::new(Role::Ledger, &to.name), &service).await?;
-        let (sender, receiver) = link.split();
+        let (sender, receiver) = Greeting { landmarks: Vec::new(), run: None }.send(link).await?.split();
+        // No question gets testimony before the witness has judged the greeting.
+        sleep(millis(20)).await;
         Ok(Self { sender, receiver })
     }
 

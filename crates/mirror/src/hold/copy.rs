@@ -305,15 +305,6 @@ impl Copy {
         state.claim.as_ref().map(|_| state.head.clone())
     }
 
-    /// A tenant that is being served from this copy, or shipped to it, has gone on whatever the disk may hide.
-    pub(super) fn settle_rewinds(&self) {
-        let state = self.state.lock();
-        let is_own = state.head.descriptor().owner.run == self.host.me.run;
-        let head = (is_own || state.claim.is_some() && state.compared.is_some()).then(|| state.head.clone());
-        drop(state);
-        head.inspect(|head| self.host.settle_rewinds(head));
-    }
-
     pub(super) fn was_written_since(&self, then: Instant) -> bool {
         self.state.lock().written.is_some_and(|at| at + WRITTEN_NEWS >= then)
     }
@@ -444,7 +435,6 @@ impl Copy {
                 {
                     (state.compared, state.promised) = (Some(faults), promised);
                 }
-                self.settle_rewinds();
                 claim.link.outbox.tell(Notice::Attached(claim.ticket, holdings));
             }
             Job::Put(claim, chunks) => {

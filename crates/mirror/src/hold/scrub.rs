@@ -73,7 +73,6 @@ impl Holder {
             sleep(UNEXAMINED_EVERY * store.quiet_rounds()).await;
             let (host, mut copies, mut ailments) = (self.host.clone(), self.kept(), store.ailments());
             copies.retain(|copy| !self.is_ailing(copy));
-            copies.iter().for_each(|copy| copy.settle_rewinds());
             let look = move || copies.iter().for_each(|copy| drop(host.find_unexamined(&copy.folder)));
             tokio::select! {
                 biased;

@@ -232,10 +232,7 @@ impl Host {
                 relinked.mark_unchanged();
                 // A check that waits for history which the ledger no longer has must not hold up the next.
                 let checked = async {
-                    let checked_groups = &self.heads.seen.checked_groups;
-                    checked_groups.send_modify(|groups| _ = groups.remove(&group));
                     self.check_group(group).await;
-                    checked_groups.send_modify(|groups| _ = groups.insert(group));
                     // Asking would dial every group at a start. Its first link brings this round again.
                     if self.ledger.attends(group) && self.ledger.has_gone_back(group).await {
                         tracing::warn!(group, "the ledger's group lacks entries that it once had");

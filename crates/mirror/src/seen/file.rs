@@ -25,7 +25,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Head, Lineage, Milestone, TenantId};
+use keelbox_chain::{Head, Lineage, TenantId};
 use keelbox_ledger_client::Client;
 use keelbox_machine::{File, Machine, Open, is_fault, level::Level};
 use keelbox_seal::{HostKey, Keyring};
@@ -36,11 +36,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{
-    Memo, Named, Rests, Seen,
-    level8::{RollCall, Settled},
-    memo::Voids,
-};
+use super::{Memo, Named, Rests, Seen, memo::Voids};
 
 const FORMAT: u8 = 2;
 const MEMO_TAG: u8 = 0;
@@ -66,8 +62,6 @@ pub struct HeadsFile {
     /// Where memos come from and go to, and the key of their MACs.
     memos: std::sync::OnceLock<(Client, HostKey)>,
     pub(super) voids: Mutex<Voids>,
-    pub(super) settled: Mutex<Settled>,
-    pub(super) roll_call: Mutex<RollCall>,
     /// How many times a save has been asked for, and how many of those the last one covered.
     saves: (AtomicU64, Arc<tokio::sync::Mutex<u64>>),
     /// Told of a fresh file, which is synced at once.
@@ -109,8 +103,6 @@ impl HeadsFile {
             unsynced: Notify::new(),
             memos: Default::default(),
             voids: Mutex::default(),
-            settled: Mutex::default(),
-            roll_call: Mutex::default(),
             saves: Default::default(),
             begun: Notify::new(),
             was_ours: AtomicBool::default(),
@@ -140,10 +132,6 @@ impl HeadsFile {
                 for (name, voids) in std::mem::take(&mut memo.voids) {
                     self.voids.lock().entry(name).or_insert(voids);
                 }
-                for (tenant, lost) in std::mem::take(&mut memo.settled) {
-                    self.settled.lock().entry(tenant).or_insert(lost);
-                }
-                self.roll_call.lock().answered.append(&mut memo.answered);
                 // Each memo has all the milestones that still matter.
                 memo.milestones.retain(|_| age == 0);
                 memo.landmarks.retain(|_| age == 0);
@@ -301,19 +289,13 @@ impl HeadsFile {
         Ok(appending)
     }
 
-    /// Hosts, voids and settled rewinds are written only when they have changed. A memo that fails is only an older one.
+    /// Hosts and voids are written only when they have changed. A memo that fails is only an older one.
     fn append_memo(&self, appending: &mut Appending) {
         let Some((ledger, key)) = self.memos.get() else { return };
-        let mut memo = Memo::of(ledger, self.voids.lock().clone());
-        let is_kept = |lost: &Milestone| memo.milestones.iter().any(|(_, it)| it == lost);
-        self.settled.lock().retain(|_, lost| lost.iter().any(is_kept));
-        self.roll_call.lock().answered.retain(is_kept);
-        memo.answered = self.roll_call.lock().answered.clone();
-        memo.settled = self.settled.lock().clone();
+        let memo = Memo::of(ledger, self.voids.lock().clone());
         let mut news = memo.clone();
         news.hosts.retain(|host, address| appending.memo.hosts.get(host) != Some(address));
         news.voids.retain(|name, voids| appending.memo.voids.get(name) != Some(voids));
-        news.settled.retain(|tenant, lost| appending.memo.settled.get(tenant) != Some(lost));
         let body = news.encode(ledger.id());
         let entry = [&[MEMO_TAG][..], &key.tag(&body), &body].concat();
         let bytes = postcard::to_stdvec(&entry).expect("bytes can be encoded");

@@ -6,12 +6,11 @@ use std::{
     sync::Arc,
 };
 
-use keelbox_chain::{Digest, HostName, Milestone, TenantName};
+use keelbox_chain::{Digest, HostName, Milestone, TenantId, TenantName};
 use keelbox_ledger_client::{Client, Landmark};
 use keelbox_seal::LedgerId;
 use serde::{Deserialize, Serialize};
 
-use super::level8::Settled;
 use crate::{Mirrors, host::Host};
 
 /// The most void commits that are kept of one tenant. A generation leaves few, and the next fence cuts them off.
@@ -29,9 +28,8 @@ pub(crate) struct Memo {
     pub milestones: Vec<(usize, Milestone)>,
     /// Only this host's own.
     pub voids: Voids,
-    /// This and `answered` are for level 8.
-    pub settled: Settled,
-    /// The lost milestones since whose loss every host has been heard.
+    /// Only earlier releases wrote these two, which keep their places.
+    pub settled: BTreeMap<TenantId, Vec<Milestone>>,
     pub answered: BTreeSet<Milestone>,
     /// From level 9 on. Each with its group. They follow the rest with their ledger's id, where a reader of level 8 does not look.
     #[serde(skip)]

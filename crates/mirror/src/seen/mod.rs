@@ -10,7 +10,6 @@
 mod before_eras;
 mod check;
 mod file;
-mod level8;
 mod memo;
 mod others;
 mod rests;
@@ -23,7 +22,7 @@ use std::{
 use keelbox_chain::{Head, Lineage, TenantId, TenantName};
 use keelbox_machine::planted::{self, Bug};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 pub use self::{
     check::{Lost, Reading},
@@ -42,8 +41,6 @@ pub struct Seen {
     anchored: Notify,
     doubted: Notify,
     disputed: Notify,
-    /// The groups whose latest check has ended.
-    pub(crate) checked_groups: watch::Sender<BTreeSet<usize>>,
 }
 
 #[derive(Default)]

@@ -6,21 +6,20 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::future::join_all;
 use keelbox_chain::{Digest, Head, HostName, Lineage, Milestone, TenantId, TenantName};
 use keelbox_ledger_client::Landmark;
-use keelbox_machine::level::Level;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Node, Services, rpc};
 use serde::{Deserialize, Serialize};
 
-use super::{Memo, level8};
+use super::Memo;
 use crate::{Mirrors, host::Host};
 
 const SERVICE: &str = "recollection";
-pub(super) const DEADLINE: Duration = Duration::from_secs(1);
+const DEADLINE: Duration = Duration::from_secs(1);
 
-pub(super) type Subject = Option<(TenantName, TenantId)>;
+type Subject = Option<(TenantName, TenantId)>;
 
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Recollection {
+#[derive(Serialize, Deserialize)]
+struct Recollection {
     /// These three are as in a [`Memo`].
     pub hosts: BTreeMap<HostName, String>,
     pub milestones: Vec<(usize, Milestone)>,
@@ -34,12 +33,11 @@ pub(super) struct Recollection {
 
 pub(crate) struct Lenders {
     links: rpc::Clients<Subject, Recollection>,
-    pub(super) level8: level8::Lenders,
 }
 
 impl Lenders {
     pub fn new(node: &Node) -> Self {
-        Self { links: rpc::Clients::new(node, SERVICE), level8: level8::Lenders::new(node) }
+        Self { links: rpc::Clients::new(node, SERVICE) }
     }
 }
 
@@ -62,9 +60,9 @@ impl Mirrors {
         }
     }
 
-    /// Whether this host may have seen more than it can tell. Level 8 does not ask.
+    /// Whether this host may have seen more than it can tell.
     pub fn has_unread_heads(&self) -> bool {
-        self.host.heads.has_unread() && self.host.machine.levels.allow(Level::NINE)
+        self.host.heads.has_unread()
     }
 
     /// Learns the hosts, milestones and landmarks that `hosts` know of.
@@ -86,7 +84,6 @@ impl Mirrors {
             let lender = host.clone();
             host.until_stopped(rpc::serve(link, move |about| std::future::ready(lender.recollection(about))))
         });
-        level8::register(&self.host, services);
     }
 }
 
@@ -103,9 +100,6 @@ impl Host {
 
     async fn ask_to_recollect(&self, host: &HostName, address: &str, about: Subject) -> Option<Recollection> {
         let peer = Peer::new(Role::Enclave, host.as_str());
-        if !self.machine.levels.allow(Level::NINE) {
-            return self.lenders.level8.ask(address, &peer, about).await;
-        }
         self.lenders.links.at(address, &peer).call(about, DEADLINE).await.ok()
     }
 

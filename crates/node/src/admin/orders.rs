@@ -137,7 +137,7 @@ pub(super) async fn obey(
             return Ok(Outcome::Hosts(Vec::from_iter(env.ledger.known_hosts().borrow().clone())));
         }
         Order::Sightings(names) => return Ok(Outcome::Sightings(env.sightings(&names))),
-        Order::ReportedBy(keeper) => return Ok(Outcome::Sightings(env.reported_by(&keeper))),
+        Order::ReportedBy(_) => return Ok(Outcome::Sightings(Vec::new())),
         Order::Reinstate(choice) => env.reinstate(&choice, asked_by).await?,
         Order::ReinstateWithout(choice, withdrawn) => {
             env.reinstate_without((&withdrawn, false), &choice, asked_by).await?

@@ -112,8 +112,8 @@ impl Roster {
         self.machines.appointments.get(&appointment).is_some_and(|it| self.stands(&appointment, it))
     }
 
-    /// Whether a later machine with this serial counts at level 8 with no appointment.
-    pub fn excepts_at_level_8(&self, replica: &str, serial: Serial) -> bool {
+    /// Whether an earlier release may have let a later machine with this serial in with no appointment.
+    pub fn may_be_a_bare_spare(&self, replica: &str, serial: Serial) -> bool {
         let last = self.machines.unappointed.as_ref();
         last.is_none_or(|last| serial <= last.get(replica).copied().unwrap_or_default())
     }
