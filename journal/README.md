@@ -1,7 +1,7 @@
 # The journal
 
 One page for each design decision: the problem, the options with their numbers, why one won, and the guesses that were wrong. Pages
-are written at the time and kept as they were, so their figures and commits are of that time. [The docs](../README.md#documentation) say
+are written at the time and kept as they were, so their figures and commits are of that time. Some that were written after `fd4e689d` say 0.9.0 and level 9 of what became 0.10.0 and level 10. [The docs](../README.md#documentation) say
 what is true now, and [the architecture page](../docs/internals/architecture.md#the-rules) states the numbered rules.
 
 ## The chain and the write path
@@ -233,7 +233,8 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [fleet-scale](fleet-scale.md) | The steps to 300 hosts, where the limit is packets |
 | [figures-0.9.0](figures-0.9.0.md) | Every run of the main job, upgrades, floods, a lost host and Valkey, with the aims that are met and missed |
 | [where-the-time-goes](where-the-time-goes.md) | The limit, the phases, the machines' shares and the tail on 300 hosts, and what stands in the way |
-| [the-fleet-on-0.9.0](the-fleet-on-0.9.0.md) | The same table on the final code, `connect` on a group, and what stands in the way now |
+| [full-size](full-size.md) | The same table for release 0.9.0, direct and behind a balancer, and what a restart and the loss of a zone cost |
+| [the-fleet-on-0.9.0](the-fleet-on-0.9.0.md) | The same table on the code that followed that release, `connect` on a group, and what stands in the way now |
 | [small-writes-beside-0.8.0](small-writes-beside-0.8.0.md) | Every run of the new write path in turn with 0.8.0 |
 | [the-tail-at-15000](the-tail-at-15000.md) | Why the p99 grew with a run's length, where a host's time goes, and a refill's four failures |
 

@@ -170,11 +170,11 @@ def test_it_says_why_it_cannot_start(fleet: Fleet, tenant: Tenant, connect: Conn
     assert "the tenant is suspended" in failure(fleet, tenant)
 
 
-def test_it_says_that_a_fleet_at_level_8_must_finish_its_upgrade(tmp_path: Path) -> None:
-    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.8.0.tar.xz", tmp_path)
+def test_it_says_that_a_fleet_at_level_9_must_finish_its_upgrade(tmp_path: Path) -> None:
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.9.0.tar.xz", tmp_path)
     with started(tmp_path, None):
         fleet = settled(tmp_path, tenants=2)
-        assert "the fleet is at level 8" in failure(fleet, fleet.tenants[0])
+        assert "the fleet is at level 9" in failure(fleet, fleet.tenants[0])
 
 
 def test_it_waits_out_a_suspension_and_ends_with_its_secret(

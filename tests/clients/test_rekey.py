@@ -1,4 +1,4 @@
-"""`tenant rekey`, on a fleet that release 0.8.0 left, under a stock client."""
+"""`tenant rekey`, on a fleet that release 0.9.0 left, under a stock client."""
 
 import json
 import subprocess
@@ -33,8 +33,8 @@ def readers(folder: Path) -> list[list[str] | None]:
     return [it["readers"] for it in json.loads(succeeds(folder, "status", "--json"))["tenants"]]
 
 
-def test_tenants_of_0_8_0_get_keys_of_their_own_while_they_are_served(tmp_path: Path) -> None:
-    archive = Path(__file__).parent / "upgrades/0.8.0.tar.xz"
+def test_tenants_of_0_9_0_get_keys_of_their_own_while_they_are_served(tmp_path: Path) -> None:
+    archive = Path(__file__).parent / "upgrades/0.9.0.tar.xz"
     subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", tmp_path], check=True)
     told = json.loads((tmp_path / "told.json").read_text())
     with started(tmp_path, MADE_AT + HOUR):

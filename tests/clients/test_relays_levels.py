@@ -12,7 +12,7 @@ from test_upgrade import settled, started, succeeds
 
 
 def test_finishing_an_upgrade_fails_no_relayed_request(tmp_path: Path) -> None:
-    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.8.0.tar.xz", tmp_path)
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.9.0.tar.xz", tmp_path)
     with started(tmp_path, None), ThreadPoolExecutor() as pool:
         fleet, end = settled(tmp_path, tenants=2), [float("inf")]
         succeeds(tmp_path, "host", "revoke", "retired", "--yes", "--retired", "--force")

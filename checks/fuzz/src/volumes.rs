@@ -67,6 +67,7 @@ pub fn check(body: &[u8]) {
         | Request::Records { .. }
         | Request::Packet { .. }
         | Request::OfferRewrites
+        | Request::TakesSigns
         | Request::Collect => {}
     }
 }

@@ -41,7 +41,7 @@ pub struct Shape {
     pub has_absences: bool,
     pub has_reloads: bool,
     pub has_rekeys: bool,
-    /// The tenants are made as by 0.8.0, with no boxes.
+    /// The tenants are made as by 0.9.0, with no boxes.
     pub has_old_tenants: bool,
     /// Every host's disk is attacked, so tenants may be lost. They still must not be served stale.
     pub is_lawless: bool,

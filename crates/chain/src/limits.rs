@@ -1,4 +1,4 @@
-//! How much of the fleet a tenant's clients may use at a time. From level 9 on, its fences keep this.
+//! How much of the fleet a tenant's clients may use at a time. From level 10 on, its fences keep this.
 
 use std::num::NonZeroU64;
 

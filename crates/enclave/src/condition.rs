@@ -31,7 +31,7 @@ pub enum Condition {
     DiskFailing,
     /// Level 9. An earlier process has seen heads that this one cannot read.
     UnreadHeads,
-    /// Level 9. It waits far longer for a processor than its neighbours do.
+    /// Level 10. It waits far longer for a processor than its neighbours do.
     Starved,
 }
 

@@ -28,7 +28,7 @@ pub(crate) fn text(kind: Kind, node: &Node) -> String {
     of_node(kind, node, ENCLAVE, &format!("{hint}{RELOAD}"))
 }
 
-/// A replica's unit, and a host's as releases up to 0.8.0 wrote it.
+/// A replica's unit, and a host's as releases up to 0.9.0 wrote it.
 pub(crate) fn with_whole_program(kind: Kind, node: &Node) -> String {
     of_node(kind, node, &format!("{KEELBOX} {}", kind.role()), "")
 }

@@ -516,16 +516,16 @@ pub enum Read {
     Mustered(HostName),
     /// From level 9 on.
     ArchiveRegister,
-    /// From level 9 on. `Head`, for a reader that has the fences with these hashes.
+    /// From level 10 on. `Head`, for a reader that has the fences with these hashes.
     ShortHead(TenantName, Vec<Digest>),
-    /// From level 9 on. The same for a page of `Heads`.
+    /// From level 10 on. The same for a page of `Heads`.
     ShortHeads {
         host: HostName,
         after: Option<TenantName>,
         limit: usize,
         known: Vec<Digest>,
     },
-    /// From level 9 on. Only the cargo of `HeadWithCargo`, and none if that head is another tenant's.
+    /// From level 10 on. Only the cargo of `HeadWithCargo`, and none if that head is another tenant's.
     Cargo(TenantName, TenantId),
 }
 

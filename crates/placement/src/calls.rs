@@ -23,7 +23,7 @@ pub(crate) enum Request {
     Book(TenantName, u64),
     /// To a holder: take this tenant.
     Adopt(Offer),
-    /// To an owner, at level 8: an operator wants the tenant on that host, if this generation is still the newest.
+    /// To an owner, at level 9: an operator wants the tenant on that host, if this generation is still the newest.
     HandOver(TenantName, HostName, Generation),
     /// To a mirror: a client cannot reach this tenant's owner.
     Notice(TenantName),
@@ -34,9 +34,9 @@ pub(crate) enum Request {
     HandOverFor(TenantName, HostName, Generation, Label),
     /// To a whole holder: an offer of this tenant is about to come. The answer is `Verified`.
     Prepare(TenantName, TenantId),
-    /// Level 9, in place of `HandOver`.
+    /// Level 10, in place of `HandOver`.
     HandOverBy(TenantName, HostName, Generation, MoveOrder),
-    /// Level 9. To a host that is about to be sent a restored version, and has no box yet. The answer is `Verified`.
+    /// Level 10. To a host that is about to be sent a restored version, and has no box yet. The answer is `Verified`.
     Borrow(Head, KeyBox),
 }
 

@@ -1,6 +1,6 @@
 //! What a connection may say once it has left the Redis protocol, ahead of the protocol of volumes or in its place.
 //!
-//! It is for `keelbox run` and `keelbox connect`, from level 9. Each request begins with four bytes that no frame of volumes
+//! It is for `keelbox run` and `keelbox connect`, from level 10. Each request begins with four bytes that no frame of volumes
 //! can have for its length. A relay passes all of it on unread.
 
 use std::{io, sync::Arc, time::Duration};

@@ -114,7 +114,7 @@ impl Authority {
         self.fleet_key.keyring(host, &self.links.certificate, Some(self.own_keys(host)))
     }
 
-    /// Makes a host's bundle what 0.8.0 would have issued, for tests.
+    /// Makes a host's bundle what 0.9.0 would have issued, for tests.
     pub fn take_own_keys_from(&self, machine: &Machine, bundle: &mut Bundle) {
         bundle.identity = self.issue(machine, bundle.identity.peer.clone(), Serial::default(), None);
         bundle.own_keys = None;

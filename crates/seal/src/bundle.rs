@@ -25,7 +25,7 @@ pub struct Bundle {
     /// Only a host's has one, in the warrant's place.
     #[serde(skip)]
     pub edition: Edition,
-    /// Only a host's has them, after its edition, where 0.8.0 passes over them.
+    /// Only a host's has them, after its edition, where 0.9.0 passes over them.
     #[serde(skip)]
     pub(crate) own_keys: Option<OwnKeys>,
 }

@@ -199,7 +199,7 @@ async fn receive(
         let came = Instant::now();
         note(session, |seen| seen.requests = requests);
         let request = request?;
-        takes_signs |= matches!(request, Request::OfferRewrites);
+        takes_signs |= matches!(request, Request::TakesSigns);
         let limit = session.pace().bytes_per_second();
         if takes_signs && limit != told_limit && to_send.try_send((Reply::Limited(limit), None)).is_ok() {
             told_limit = limit;
@@ -295,6 +295,7 @@ async fn apply(
                 bound = bound.map(|bound| Arc::new(Bound { offers_rewrites: true, ..Bound::clone(&bound) }));
                 continue;
             }
+            Work::Other(Request::TakesSigns) => continue,
             Work::Other(_) if bound.is_some() || early.is_some() => return Err(unbound().into()),
             Work::Other(Request::List) => {
                 let (reply, sighting) = session.transact(transact(catalog::list)).await??;

@@ -111,8 +111,10 @@ pub enum Request {
         to: Address,
         packet: Bytes,
     },
-    /// From here on the owner may say [`Reply::NearQuota`], [`Reply::Slowed`] and [`Reply::Limited`]. It has no reply of its own. From level 9.
+    /// From here on the owner may answer with [`Reply::NearQuota`]. It has no reply of its own.
     OfferRewrites,
+    /// From here on the owner may say [`Reply::Slowed`] and [`Reply::Limited`]. It has no reply of its own. From level 10.
+    TakesSigns,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -226,9 +228,9 @@ pub enum Reply {
         applied: u64,
         room: Room,
     },
-    /// It answers nothing, and shows that the owner is there while a request waits for the tenant's limits. From level 9.
+    /// It answers nothing, and shows that the owner is there while a request waits for the tenant's limits. From level 10.
     Slowed,
-    /// It answers nothing. The tenant's limit on traffic is now so many bytes a second. From level 9.
+    /// It answers nothing. The tenant's limit on traffic is now so many bytes a second. From level 10.
     Limited(Option<std::num::NonZeroU64>),
 }
 
@@ -326,6 +328,7 @@ impl Request {
                 | Self::Attach { .. }
                 | Self::Records { .. }
                 | Self::OfferRewrites
+                | Self::TakesSigns
         )
     }
 
@@ -351,6 +354,7 @@ impl Request {
             | Self::Records { .. }
             | Self::Packet { .. }
             | Self::OfferRewrites
+            | Self::TakesSigns
             | Self::List
             | Self::Collect => {}
         }

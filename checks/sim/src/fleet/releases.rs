@@ -64,7 +64,7 @@ impl Fleet {
         self.nodes.get_mut(&site).expect("the site is a node's").release = release;
     }
 
-    /// From its next start on, a host has a bundle with a key of its own, or else one as 0.8.0 wrote them.
+    /// From its next start on, a host has a bundle with a key of its own, or else one as 0.9.0 wrote them.
     pub fn give_bundle(&mut self, host: Site, has_own_key: bool) {
         let (machine, bundle) =
             (&self.office.machine, &mut self.nodes.get_mut(&host).expect("it is a host").bundle);

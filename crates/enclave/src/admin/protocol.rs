@@ -94,15 +94,15 @@ pub enum Order {
     Copies,
     /// Level 9. The largest copy that this host would take now, if no copy were booked.
     Room,
-    /// Level 9. A creation whose first fence has these limits.
+    /// Level 10. A creation whose first fence has these limits.
     CreateLimited(Creation, Option<RequestId>, keelbox_chain::TenantLimits),
-    /// Level 9, in place of `MoveHere`. The host shows the order to the owner.
+    /// Level 10, in place of `MoveHere`. The host shows the order to the owner.
     MoveHereBy(TenantName, Generation, MoveOrder),
-    /// Level 9. To a host that has the tenant's key: a box for that other host.
+    /// Level 10. To a host that has the tenant's key: a box for that other host.
     Lend(Head, HostName),
-    /// Level 9. Keeps a lent key for the orders that follow. With none, it fails unless the host has the key already.
+    /// Level 10. Keeps a lent key for the orders that follow. With none, it fails unless the host has the key already.
     Borrow(Head, Option<KeyBox>),
-    /// Level 9. `ReinstateWithout`, under a new key.
+    /// Level 10. `ReinstateWithout`, under a new key.
     ReinstateRekeyed(Box<Reinstatement>, Withdrawals),
 }
 
@@ -178,7 +178,7 @@ pub enum Outcome {
     Copies(keelbox_seal::Edition, usize),
     /// Level 9. In place of `Lost`, from a host that may have seen more heads than it can read.
     LostAtLeast(Vec<Lost>),
-    /// Level 9.
+    /// Level 10.
     Lent(KeyBox),
 }
 

@@ -13,7 +13,7 @@ mod clock;
 mod far;
 mod frame;
 mod inbox;
-mod level8;
+mod level9;
 mod near;
 mod outbox;
 mod presence;
@@ -66,26 +66,26 @@ pub(crate) struct Service {
     name: &'static str,
     /// Between two hosts. With fewer, each write carries more requests. With more, more cores carry long transfers.
     most_trunks: usize,
-    level8_name: &'static str,
+    level9_name: &'static str,
 }
 
 impl Service {
-    pub const RECORDS: Self = Self { name: "trunk-records", most_trunks: 1, level8_name: "relay-records" };
-    pub const FILES: Self = Self { name: "trunk-files", most_trunks: 4, level8_name: "relay-files" };
+    pub const RECORDS: Self = Self { name: "trunk-records", most_trunks: 1, level9_name: "relay-records" };
+    pub const FILES: Self = Self { name: "trunk-files", most_trunks: 4, level9_name: "relay-files" };
 
     /// Whether a service of this name carries trunks.
     pub fn is_named(name: &str) -> bool {
-        [Self::RECORDS, Self::FILES].iter().any(|it| [it.name, it.level8_name].contains(&name))
+        [Self::RECORDS, Self::FILES].iter().any(|it| [it.name, it.level9_name].contains(&name))
     }
 
     pub fn add_to(self, services: &mut Services, terminus: Terminus) {
         let terminus = Arc::new(terminus);
-        let level8 = terminus.clone();
+        let level9 = terminus.clone();
         services.add(self.name, &[Role::Enclave], move |_, link| {
             in_crew(terminus.clone().serve(link.into_stream())).map(drop)
         });
-        services.add(self.level8_name, &[Role::Enclave], move |_, link| {
-            in_crew(level8.clone().serve_level8(link.into_stream())).map(drop)
+        services.add(self.level9_name, &[Role::Enclave], move |_, link| {
+            in_crew(level9.clone().serve_level9(link.into_stream())).map(drop)
         });
     }
 }
@@ -95,7 +95,7 @@ pub(crate) struct Trunks {
     node: Node,
     shares: Shares,
     thaw: Thaw,
-    /// By host, address, service, and whether level 9 was allowed. So the older trunks take no new tunnel once it is.
+    /// By host, address, service, and whether level 10 was allowed. So the older trunks take no new tunnel once it is.
     /// Last comes the run that the head names, since a trunk outlives its process's turn at an address.
     slots: Mutex<BTreeMap<Destination, Vec<Arc<Slot>>>>,
 }
@@ -114,7 +114,7 @@ struct Trunk {
 
 enum Opener {
     Newest(near::Opener),
-    Level8(level8::Opener),
+    Level9(level9::Opener),
 }
 
 /// Which end of a tunnel this is.
@@ -167,7 +167,7 @@ impl Trunks {
                     (self.shares.of(name.as_str()), Side::Relay { _keeps_open: slot.clone() });
                 let (end, times) = match &trunk.opener {
                     Opener::Newest(opener) => opener.open(name, &share, side).await?,
-                    Opener::Level8(opener) => opener.open(name, &share, side).await?,
+                    Opener::Level9(opener) => opener.open(name, &share, side).await?,
                 };
                 io::Result::Ok((end, (trunk.run, trunk.clock.clone(), times)))
             };
@@ -206,7 +206,7 @@ impl Trunks {
     async fn dial(self: &Arc<Self>, to: &Destination, slot: &Arc<Slot>) -> io::Result<Trunk> {
         let (host, address, service, is_newest, _) = to;
         let (peer, dialled) = (Peer::new(Role::Enclave, host.as_str()), Instant::now());
-        let service = if *is_newest { service.name } else { service.level8_name };
+        let service = if *is_newest { service.name } else { service.level9_name };
         let mut stream = self.node.connect(address, &peer, service).await?.into_stream();
         let mut run = RunId(Default::default());
         stream.read_exact(&mut run.0).await?;
@@ -216,8 +216,8 @@ impl Trunks {
             let (opener, carrying) = near::begin(stream, follower, self.shares.clone());
             (Opener::Newest(opener), carrying.boxed())
         } else {
-            let (opener, carrying) = level8::begin(stream, follower, self.shares.clone()).await?;
-            (Opener::Level8(opener), carrying.boxed())
+            let (opener, carrying) = level9::begin(stream, follower, self.shares.clone()).await?;
+            (Opener::Level9(opener), carrying.boxed())
         };
         let (trunks, to, slot) = (self.clone(), to.clone(), Arc::downgrade(slot));
         let task = tokio::spawn(async move {

@@ -327,12 +327,12 @@ macro_rules! at_both_levels {
     ($($test:ident,)*) => {$(
         mod $test {
             #[tokio::test(start_paused = true)]
-            async fn at_level_8() {
+            async fn at_level_9() {
                 super::$test(super::Level::NINE).await;
             }
 
             #[tokio::test(start_paused = true)]
-            async fn at_level_9() {
+            async fn at_level_10() {
                 super::$test(super::Level::TEN).await;
             }
         }

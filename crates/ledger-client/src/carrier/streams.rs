@@ -133,7 +133,7 @@ impl Streams {
         self.add_links((2 + (in_a_round * 2.0) as usize).min(MAX_LINKS));
     }
 
-    /// A replica of level 8 takes too few links.
+    /// A replica of level 9 takes too few links.
     fn add_links(&mut self, wanted: usize) {
         while self.is_open && self.links.len() < wanted && self.around.machine.levels.allow(Level::TEN) {
             self.add_link();

@@ -208,7 +208,7 @@ impl<Call: Copy> Witnesses<Call> {
         gaps().filter(suits_most).min().unwrap_or_default()
     }
 
-    /// At level 8 a witness would write each repeat to its disk again.
+    /// At level 9 a witness would write each repeat to its disk again.
     fn loss(&self, now: Instant) -> Loss {
         let loss = self.losses.loss(now);
         if loss > Loss::None && self.levels.allow(Level::TEN) { loss } else { Loss::None }

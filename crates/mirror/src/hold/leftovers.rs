@@ -65,7 +65,7 @@ pub enum Reason {
     Disk(String),
     #[error("a restore has stored it, and has not ended")]
     Restoring,
-    /// Level 9.
+    /// Level 10.
     #[error("this host does not have the tenant's key, and so cannot tell what its copy holds")]
     NoKey,
 }

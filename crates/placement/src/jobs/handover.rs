@@ -142,7 +142,7 @@ impl Placer {
         self.take_over(head, None, false, BY_ORDER, asked_by).await
     }
 
-    /// For another host that says that an operator has ordered it, which only level 8 believes.
+    /// For another host that says that an operator has ordered it, which only level 9 believes.
     pub(crate) async fn hand_over_on_trust(
         &self,
         name: &TenantName,

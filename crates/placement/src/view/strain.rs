@@ -16,7 +16,7 @@ const STARVED_FACTOR: u32 = 4;
 /// A host with a longer wait is given none of a starved one's tenants.
 const ROOMY_WAIT: Duration = Duration::from_millis(10);
 
-/// How hard pressed a host is. From level 9 it follows each heartbeat.
+/// How hard pressed a host is. From level 10 it follows each heartbeat.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Strain {
     /// Its usual wait for a processor.

@@ -12,7 +12,7 @@ pub const PIECE_BYTES: usize = 256 << 10;
 /// The first byte of a commit with a stamp, from level 8 on. Any other begins with its number, which is never 0.
 /// The stamp's `released` follows the rest of it, behind the same byte.
 const STAMPED: u8 = 0;
-/// What comes ahead of a commit's part of the [docket](crate::docket), from level 9 on. No entry has a key of this length.
+/// What comes ahead of a commit's part of the [docket](crate::docket), from level 10 on. No entry has a key of this length.
 const DOCKET: [u8; 2] = [0; 2];
 
 #[derive(Serialize, Deserialize)]

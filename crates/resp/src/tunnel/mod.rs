@@ -77,13 +77,13 @@ enum ToOwner {
     TakesFlushes,
     /// The words since the last command are a [stand-in](crate::commands::Command::stand_in), with this count of flushes.
     StandIn(u64),
-    /// From level 9. It asks for a [`ToRelay::Footing`], after which envelopes may come.
+    /// From level 10. It asks for a [`ToRelay::Footing`], after which envelopes may come.
     TakesFooting,
     /// That of the next [`ToOwner::Run`].
     Envelope(Envelope),
     /// The same, if it goes on from the last in all but this: how many requests before it have no reply yet.
     NextEnvelope(u64),
-    /// From level 9.
+    /// From level 10.
     Card(crate::stay::roll::Card),
 }
 
@@ -111,7 +111,7 @@ enum ToRelay {
     UnstoredAt(u64),
     /// With the ledger's time in seconds, unless the owner keeps no docket.
     Footing(Option<(History, u64)>),
-    /// From level 9, and only after a footing.
+    /// From level 10, and only after a footing.
     Strained(Strain),
     /// These three answer only what has come in an envelope.
     Refused {

@@ -245,11 +245,12 @@ impl Link {
     async fn converse(&mut self, Connection { replies, requests }: Connection) -> End {
         let (shared, silent_ticks) = (&*self.shared, AtomicU32::new(0));
         let (search, owner) = (self.dialer.search.clone(), self.dialer.owner.clone());
-        let trouble = self.dialer.trouble.clone();
+        let (trouble, takes_signs) =
+            (self.dialer.trouble.clone(), self.dialer.machine.levels.allow(Level::TEN));
         let Err(end) = tokio::select! {
             biased;
             end = receive(shared, replies, &silent_ticks, &trouble) => end,
-            end = send(shared, requests, &silent_ticks) => end,
+            end = send(shared, requests, takes_signs, &silent_ticks) => end,
             end = watch(shared, &mut self.dialer, &silent_ticks) => end,
             found = scout(&search, owner, &silent_ticks) => {
                 self.dialer.found = Some(found);
@@ -307,10 +308,14 @@ async fn receive(
 async fn send(
     shared: &Shared,
     mut out: WriteHalf<Stream>,
+    takes_signs: bool,
     silent_ticks: &AtomicU32,
 ) -> Result<Infallible, End> {
     if shared.state.lock().store.offers_rewrites {
         out.write_all(&protocol::encode(&Request::OfferRewrites)).await?;
+    }
+    if takes_signs {
+        out.write_all(&protocol::encode(&Request::TakesSigns)).await?;
     }
     loop {
         let Some(request) = next_request(shared) else {

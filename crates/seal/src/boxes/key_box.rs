@@ -14,7 +14,7 @@ const KEY_SCHEME: &str = "keelbox-box:";
 /// What a host's boxes are made for. Its certificate says which.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recipient {
-    /// Its bundle is from 0.8.0 or earlier, and has only the key that every bundle has.
+    /// Its bundle is from 0.9.0 or earlier, and has only the key that every bundle has.
     Fleet,
     Key([u8; 32]),
 }

@@ -1,4 +1,4 @@
-//! The sealed key of a tenant that was made at level 9 or later: a box for each holder, and one for the recovery key.
+//! The sealed key of a tenant that was made at level 10 or later: a box for each holder, and one for the recovery key.
 //!
 //! ```text
 //! sealed key = 2  postcard(Boxes)

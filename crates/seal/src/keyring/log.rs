@@ -39,7 +39,7 @@ fn parse(sealed: &[u8]) -> Option<(&[u8], Option<KeyId>, &[u8])> {
 }
 
 impl Keyring {
-    /// The one in use, and then the one that this host had with a bundle of 0.8.0.
+    /// The one in use, and then the one that this host had with a bundle of 0.9.0.
     fn log_keys(&self) -> impl Iterator<Item = Material> {
         let own = self.0.own.as_ref().map(|it| Material::new(&it.secret.derive(CONTEXT, &[])));
         own.into_iter().chain([self.own_key(CONTEXT).0])

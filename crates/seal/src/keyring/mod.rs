@@ -36,7 +36,7 @@ use crate::{
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FleetKey(pub(crate) Material);
 
-/// What one host's bundle has, and no other's. A bundle of 0.8.0 or earlier has none.
+/// What one host's bundle has, and no other's. A bundle of 0.9.0 or earlier has none.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct OwnKeys {
     pub secret: Material,

@@ -1,4 +1,4 @@
-//! One end of a tunnel that is a stream of HTTP/2. It behaves as [that of level 9](crate::trunk::switch::End) does.
+//! One end of a tunnel that is a stream of HTTP/2. It behaves as [that of level 10](crate::trunk::switch::End) does.
 
 use std::{
     io,

@@ -1,4 +1,4 @@
-//! The trunk of level 8, on which each tunnel is a stream of HTTP/2.
+//! The trunk of level 9, on which each tunnel is a stream of HTTP/2.
 //!
 //! The first stream names no tenant, and carries the owner's beats. Each end probes with HTTP/2's pings.
 
@@ -190,7 +190,7 @@ fn beat(accepted: Instant, is_exiting: bool) -> Bytes {
 
 impl Terminus {
     /// As [`serve`](Self::serve).
-    pub async fn serve_level8(self: Arc<Self>, mut stream: Stream) -> io::Result<()> {
+    pub async fn serve_level9(self: Arc<Self>, mut stream: Stream) -> io::Result<()> {
         let (_charge, presence) = (charge_for_trunk(&self.shares, TRUNK_BYTES), Arc::new(Presence::new()));
         stream.write_all(&self.run.0).await?;
         stream.flush().await?;
@@ -208,7 +208,7 @@ impl Terminus {
         };
         let accepting = async {
             while let Some((request, mut respond)) = connection.accept().await.transpose().map_err(broken)? {
-                // A relay of 0.8.0 dials afresh only when a tunnel is turned down.
+                // A relay of 0.9.0 dials afresh only when a tunnel is turned down.
                 if self.retired.is_cancelled() {
                     continue;
                 }
