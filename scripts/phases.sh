@@ -1,6 +1,8 @@
 # Runs the phases of `.ci/run` and `scripts/test`, and reports each one's time. A phase that fails does not stop the others.
 
 phases="$(mktemp -d)"
+# The client tests list here each wait and test that has used over half of its limit. The outermost script ends with them.
+export THIN_MARGINS=${THIN_MARGINS:-$phases/margins}
 
 # phase NAME COMMAND...
 phase() {
@@ -31,6 +33,7 @@ report() {
     local job
     for job in $(jobs -p); do kill -- "-$job" 2>/dev/null || true; done
     printf '\n%s\n%11d s  in all\n' "$(cat "$phases/times")" $SECONDS
+    [[ ! -s $phases/margins ]] || sort -k 3 -n -r "$phases/margins"
     rm -r "$phases"
 }
 trap report EXIT

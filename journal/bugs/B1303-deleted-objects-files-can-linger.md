@@ -36,6 +36,10 @@ The first test counted only files with names, so it passed while the room was st
 | A new generation, then the deletion | 40 | 40 |
 | The deletion, then a new generation | 0 | 41 |
 
+## A correction
+
+The lingering files are no fault, but the same race hid one. A deletion that won it could remove the files before the download had opened them, and so cut it. That is [B3064](B3064-a-deletion-cuts-a-download.md).
+
 ## Cost
 
 None.

@@ -1,5 +1,6 @@
 """Runs programs under `keelbox run`, as a user would."""
 
+import functools
 import os
 import platform
 import pty
@@ -18,6 +19,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any, TypeVar
 
+import waiting
 from fleet import KEELBOX, Fleet, Tenant
 
 # Separates "happens" from "does not" on a busy machine.
@@ -119,13 +121,14 @@ def is_silent(stream: IO[bytes] | socket.socket | None, seconds: float = 0) -> b
 
 def eventually(attempt: Callable[[], T]) -> T:
     """Waits for a result that is true, and takes a refused connection for "not yet"."""
-    deadline = time.monotonic() + PATIENCE
-    while True:
+
+    @functools.wraps(attempt)
+    def unless_refused() -> T | None:
         with suppress(ConnectionRefusedError):
-            if result := attempt():
-                return result
-        assert time.monotonic() < deadline, "it never happened"
-        time.sleep(0.02)
+            return attempt()
+        return None
+
+    return waiting.eventually("an attempt succeeded", unless_refused, PATIENCE, pause=0.02)
 
 
 def dial(port: int) -> socket.socket:

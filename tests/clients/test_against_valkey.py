@@ -12,8 +12,9 @@ from collections.abc import Iterator
 import forms
 import pytest
 from fleet import Fleet, Tenant
+from programs import eventually
 from raw import Raw, Word
-from test_expiry import eventually, used_bytes
+from test_expiry import used_bytes
 
 DATABASES = ["0", "1", "15"]
 KEYS = [b"", b"a", b"b", b"n", b"\x00\xff\r\n", b"k" * 1024]

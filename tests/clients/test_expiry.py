@@ -4,23 +4,16 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import pytest
 import redis
 from fleet import Fleet, Tenant, running
+from programs import eventually
 from raw import Raw
 
 OK = b"+OK\r\n"
-
-
-def eventually(holds: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + 60
-    while not holds():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
 
 
 def used_bytes(client: redis.Redis) -> int:

@@ -6,8 +6,9 @@ from typing import Any
 import pytest
 import redis
 from fleet import Fleet, Tenant
+from programs import eventually
 from raw import Raw
-from test_expiry import eventually, used_bytes
+from test_expiry import used_bytes
 
 FIELDS = 30_000
 

@@ -108,9 +108,10 @@ def test_a_ledger_that_goes_back(tmp_path: Path) -> None:
 
 @pytest.mark.flood
 def test_history_that_is_lost(tmp_path: Path) -> None:
-    with Watched(tmp_path, "--tenants", "400", "--ledger-replicas", "1") as it:
+    flags = ["--tenants", "400", "--ledger-replicas", "1", "--history-file-bytes", str(2 << 20)]
+    with Watched(tmp_path, *flags) as it:
         disk = Path(it.replicas[0]["disk"])
-        # Two files of history take 330,000 anchors. One tenant's writes share theirs, so spread them.
+        # Two files of history take 21,000 anchors. One tenant's writes share theirs, so spread them.
         load = ["bench", "--cluster", str(it.fleet.cluster_file), "--duration", "5s"]
         load += ["--rate", "3000", "--tenant-skew", "0", "--value-size", "16", "--read-back", "1"]
         eventually(

@@ -11,8 +11,8 @@ from pathlib import Path
 import pytest
 from fleet import KEELBOX, Fleet, Tenant, running
 from processes import Pid
+from programs import eventually
 from raw import Raw, encode
-from test_expiry import eventually
 
 pytestmark = pytest.mark.flood
 

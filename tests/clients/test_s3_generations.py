@@ -3,6 +3,7 @@
 import http.client
 import os
 import random
+import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import suppress
@@ -74,6 +75,33 @@ def test_an_object_that_a_new_generation_deletes_stays_only_until_its_download_e
     time.sleep(1)
     assert first + response.read() == body
     eventually("its room is given back", lambda: taken_bytes(lab, tenant) < 8 * MIB, 55)
+
+
+@pytest.mark.bug("B2740")
+@pytest.mark.bug("B3064")
+def test_a_download_outlasts_a_deletion_that_overtakes_its_keeping(labs: Labs) -> None:
+    """The thread that opens the download's files is held back until after the deletion."""
+    lab = labs.start(hosts=1)
+    shim, flag = lab.folder / "stall_once.so", lab.folder / "stall"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("stall_once.c")], check=True
+    )
+    lab.stop("host-0")
+    lab.start("host-0", env={"LD_PRELOAD": str(shim), "STALL": str(flag), "STALL_MS": "500"})
+    lab.settle()
+    tenant, body = lab.tenants[0], os.urandom(48 * MIB)
+    bucket = Bucket(lab, tenant, timeout=60)
+    bucket.insist("object", body)
+    response = bucket.download("object")
+    first = response.read(MIB)
+    # The sockets fill, and the download opens no more files.
+    time.sleep(0.5)
+    flag.touch()
+    lab.admin("tenant", "set-quota", tenant.name, "1000MiB")
+    assert bucket.call("DELETE", "object").status == 204
+    time.sleep(1)
+    eventually("a thread has been held back", lambda: not flag.exists())
+    assert first + response.read() == body
 
 
 @pytest.mark.bug("B1303")

@@ -3,7 +3,6 @@
 import http.client
 import os
 import socket
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -11,6 +10,7 @@ from pathlib import Path
 import pytest
 from fleet import Fleet, running
 from s3 import BUCKET, MIB, NO_RETRIES, Store, bytes_under
+from waiting import eventually
 
 TARGET = f"/{BUCKET}/key"
 
@@ -79,10 +79,7 @@ def test_slow_downloads_keep_little_that_has_been_deleted(fleet: Fleet) -> None:
             downloads.append(slow.enter_context(closing(begin(store, "GET", TARGET, {}))).getresponse())
             store.s3.delete_object(Bucket=BUCKET, Key="key")
         # Well before a silent connection is closed.
-        deadline = time.monotonic() + 45
-        while bytes_under(region) > 2 * 17 * MIB:
-            assert time.monotonic() < deadline
-            time.sleep(0.1)
+        eventually("the room comes back", lambda: bytes_under(region) <= 2 * 17 * MIB, 45)
         cut = 0
         for download in downloads:
             try:

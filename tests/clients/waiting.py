@@ -1,27 +1,40 @@
 """Waiting for a condition, and watching what a repeated request gets meanwhile."""
 
+import inspect
 import threading
 import time
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Self, TypeVar
 
 T = TypeVar("T")
 
+# The waits of the running test that succeeded, but used over half of their limit.
+thin_margins: list[str] = []
+
 
 def within(seconds: float, attempt: Callable[[], T], pause: float = 0.1) -> T:
     """Repeats `attempt` until it gives something true or the time is up, and returns what it gave last."""
-    deadline = time.monotonic() + seconds
-    while not (outcome := attempt()) and time.monotonic() < deadline:
+    began = time.monotonic()
+    while not (outcome := attempt()) and time.monotonic() < began + seconds:
         time.sleep(pause)
+    if outcome and (took := time.monotonic() - began) > seconds / 2:
+        code = getattr(inspect.unwrap(attempt), "__code__", None)
+        what = f"{Path(code.co_filename).name}:{code.co_firstlineno}" if code else repr(attempt)
+        thin_margins.append(f"{took:.1f} of {seconds:g} s for {what}")
     return outcome
 
 
-def eventually(what: str, attempt: Callable[[], T | None], seconds: float = 60) -> T:
-    """The default time only ends a test that would otherwise hang."""
-    outcome = within(seconds, attempt)
-    assert outcome, f"it did not happen within {seconds} s that {what}"
+def eventually(
+    what: str | Callable[[], object], attempt: Callable[[], T | None], seconds: float = 60, pause: float = 0.1
+) -> T:
+    """The default time only ends a test that would hang. A function as `what` says how things stand."""
+    outcome = within(seconds, attempt, pause)
+    assert outcome, f"it did not happen within {seconds} s" + (
+        f": {what()}" if callable(what) else f" that {what}"
+    )
     return outcome
 
 

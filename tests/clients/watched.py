@@ -21,6 +21,7 @@ from typing import Any, Self
 
 import pytest
 import redis
+import waiting
 from fleet import ROOT, Fleet, running
 from processes import Pid
 from programs import free_port
@@ -41,10 +42,8 @@ def quickened(rules: str, speed: int) -> str:
 
 
 def eventually(attempt: Callable[[], object], what: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 60 + 3600 / SPEED
-    while not attempt():
-        assert time.monotonic() < deadline, what()
-        time.sleep(0.1)
+    """It allows for an hour of the rules' time."""
+    waiting.eventually(what, attempt, 60 + 3600 / SPEED)
 
 
 class Watched(contextlib.ExitStack):

@@ -17,6 +17,7 @@ from typing import Any
 
 import pytest
 import redis
+import waiting
 from disks import MIB, MKFS, Disk, run
 from fleet import KEELBOX, Fleet, Tenant, running
 from programs import Runner, python, shell
@@ -32,7 +33,7 @@ COMMIT_TAG, FRAME_OVERHEAD = 0x11, 20
 
 
 def eventually(what: str, holds: Callable[[], object]) -> None:
-    assert within(PATIENCE_SECONDS, holds), f"it never happened that {what}"
+    waiting.eventually(what, holds, PATIENCE_SECONDS)
 
 
 def is_in_a_commit(segment: bytes, offset: int) -> bool:

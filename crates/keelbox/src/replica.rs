@@ -1,6 +1,6 @@
 //! `keelbox ledger` and `keelbox format-ledger`.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::{ArgMatches, FromArgMatches, Subcommand};
@@ -63,6 +63,9 @@ pub struct Args {
     /// How long fences stay locked; a running ledger can only lengthen it [default: 366d]
     #[arg(long, value_name = "TIME", value_parser = keelbox_node::parse_time)]
     fence_retention: Option<Duration>,
+    /// For tests: how large a file of history grows
+    #[arg(long, hide = true, value_name = "BYTES")]
+    history_file_bytes: Option<NonZeroU64>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -87,6 +90,7 @@ async fn serve(args: &Args) -> Result<()> {
     config.group = args.group;
     config.retention.anchors = args.anchor_retention.unwrap_or(config.retention.anchors);
     config.retention.fences = args.fence_retention.unwrap_or(config.retention.fences);
+    config.volume_bytes = args.history_file_bytes.map_or(config.volume_bytes, NonZeroU64::get);
     let machine = drive.machine();
     let replica = Replica::start(machine.clone(), config, &mut registry).await;
     let replica = Arc::new(replica.with_context(|| format!("cannot start the replica on {peers}"))?);

@@ -60,6 +60,9 @@ pub struct Args {
     /// How long the ledger locks anchors [default: 1h]
     #[arg(long, value_name = "TIME", value_parser = keelbox_node::parse_time)]
     anchor_retention: Option<Duration>,
+    /// For tests: how large a file of the ledger's history grows
+    #[arg(long, hide = true, value_name = "BYTES")]
+    history_file_bytes: Option<u64>,
     /// Worker threads of each enclave [default: its share of the cores, at most 8]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -158,6 +161,7 @@ fn flags(args: &Args, fleet: &LocalFleet, kind: Kind) -> Vec<String> {
             Some(("--threads", share(fleet.plan.replicas.len()).min(needed).to_string())),
             args.anchor_retention
                 .map(|time| ("--anchor-retention", humantime::format_duration(time).to_string())),
+            args.history_file_bytes.map(|bytes| ("--history-file-bytes", bytes.to_string())),
         ],
         Kind::Host => vec![
             Some((
