@@ -25,7 +25,7 @@ The transaction that does a call's work stores an entry under a hash of that id,
 
 **A look ahead must not refuse a repeat.** An upload checks its condition and the quota before its body, and a copy reads its source first. After the first attempt those can fail for that very reason. So a refusal there looks for the entry, in the same transaction. An ordinary refusal costs no further round trip.
 
-**A deletion that finds nothing must be remembered too,** or its held attempt deletes the next object. That would make each one a write, which a full disk refuses. But the SDKs number their attempts, and before the first there is none. So a first attempt that changes nothing stores nothing.
+**A deletion that finds nothing must be remembered too,** or its held attempt deletes the next object. That would make each one a write, which a full disk refuses. But the SDKs number their attempts, and before the first there is none. So a first attempt that changed nothing stored nothing. That was wrong, since a browser sends a first attempt twice ([B3002](bugs/B3002-a-browsers-held-delete.md)). Now every call that succeeds is remembered.
 
 **Refusals are not remembered.** Each failed try at a lock would become a write. No write was acknowledged in that call, so the manual's rule stands: an error speaks only for its own attempt.
 
@@ -34,6 +34,32 @@ The transaction that does a call's work stores an entry under a hash of that id,
 **One entry, and a sweep that scans them all.** An index by time would double the entries. Keys that begin with their time would make each lookup try several, and a long upload's very many. A scan every ten minutes reads each entry about four times, and a tenant that has none is not asked about at the ledger. None of the three was timed against another.
 
 **A restore brings back the backup's entries.** Calls since then are forgotten with their writes, so a held attempt of one can land. Refusing all that was signed before a restore would shut out a client with a slow clock for up to 15 minutes. The manual says to rotate the secret.
+
+## Whose ids count
+
+Release 0.9.0 took every id for unique, and pyarrow's are not ([B3001](bugs/B3001-forked-jobs-lose-s3-writes.md)).
+
+| Option | Verdict |
+|---|---|
+| Ignore only `aws-sdk-cpp` | No. The next library with a seeded generator would lose writes as silently |
+| Only compare the attempts' numbers and dates | Not enough. Two jobs in one second send the same bytes, and a later call whose first attempt was lost looks like a retry |
+| Answer a repeat only while the object is as the call left it | No. A held attempt would then land over a newer write, which is what entries are for |
+| **A list of libraries, and then the numbers and dates** | Kept. An unknown library is back to running each attempt, as in 0.8.0 |
+
+The list is from their sources. botocore calls `uuid.uuid4()`, which reads the system's randomness each time. The JavaScript SDK calls `crypto.randomUUID()`, and the Go SDK, which rclone uses, reads
+`rand.Reader`. Neither of those runtimes forks. A program that replaces its generator, or a machine that is cloned with its memory, is left to the second check.
+
+A higher number always fits, whatever its date, since an SDK may correct its clock by an answer. If it does so between a held attempt and the one that ran, the held one can pass for a new call, and run again.
+
+## An attempt that outlives its entry
+
+The entry's life followed the answered attempt's size, and a held attempt's grace followed its own ([B3003](bugs/B3003-a-held-copy-outlived-its-entry.md)).
+
+| Option | Verdict |
+|---|---|
+| Give an attempt that found no entry only 30 minutes | No. Every slow upload of over 30 minutes would fail |
+| Sweep no entry while an attempt is under way | Not built. It needs a register in memory, which the sweep and every way into a write must share |
+| **The attempt looks every 5 minutes, and works only up to the time that its looks cover** | Kept. It costs a long upload one read in that time, and a look that fails can only cause a 503 |
 
 ## Cost
 

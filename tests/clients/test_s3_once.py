@@ -1,7 +1,11 @@
 """Each call of an SDK runs once, however many of its attempts arrive, and in whatever order."""
 
 import itertools
+import json
 import os
+import subprocess
+import sys
+import time
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -20,6 +24,20 @@ pytestmark = pytest.mark.bug("B1803")
 
 KEY = {"Bucket": BUCKET, "Key": "key"}
 SOURCE = {"CopySource": f"{BUCKET}/source"}
+BOTO3 = "Boto3/1.45.11 Botocore/1.45.16"
+# Each child draws the same ids, since its parent has drawn one.
+FORKED_JOBS = """
+import json, os, sys
+from pyarrow.fs import FileType, S3FileSystem
+
+login, source, target = json.loads(sys.argv[1]), sys.argv[2] + "/source", sys.argv[2] + "/target"
+S3FileSystem(**login).get_file_info(source)
+for verb, *names in [("copy_file", source, target), ("delete_file", target)] * 2:
+    if not (child := os.fork()):
+        getattr(files := S3FileSystem(**login), verb)(*names)
+        os._exit((files.get_file_info(target).type == FileType.File) != (verb == "copy_file"))
+    assert os.waitpid(child, 0)[1] == 0, verb
+"""
 # A status, an ETag, a checksum and a body.
 Answer = tuple[Any, ...]
 
@@ -142,11 +160,48 @@ def test_a_condition_does_not_fail_on_its_own_first_attempt(fleet: Fleet, tenant
         store.put("lock", bytes(size), IfNoneMatch="*")
 
 
+def naming(agent: str, attempt: int = 1) -> dict[str, str]:
+    return {"user-agent": agent, "amz-sdk-invocation-id": "same", "amz-sdk-request": f"attempt={attempt}"}
+
+
+@pytest.mark.bug("B3001")
+def test_forked_pyarrow_jobs_each_take_effect(fleet: Fleet, tenant: Tenant) -> None:
+    store = Store.with_bucket(fleet, tenant)
+    store.put("source", b"source")
+    login = {"access_key": tenant.name, "secret_key": tenant.secret, "region": "keelbox"}
+    login |= {"endpoint_override": store.s3.meta.endpoint_url, "tls_ca_file_path": str(fleet.ca)}
+    subprocess.run([sys.executable, "-c", FORKED_JOBS, json.dumps(login), BUCKET], check=True, timeout=120)
+
+
+@pytest.mark.bug("B3001")
+@pytest.mark.parametrize("agent", [BOTO3, "aws-sdk-cpp/1.11.920", "unheard-of/1.0"])
+def test_a_new_call_runs_though_it_has_an_earlier_ones_id(fleet: Fleet, tenant: Tenant, agent: str) -> None:
+    store = Store.with_bucket(fleet, tenant)
+    # A second attempt whose first was lost fits the earlier call, so only its library tells them apart.
+    for attempt, body in [(2, b"same"), (2, b"same"), (1, b"same"), (1, b"other"), (2, b"other")]:
+        assert store.send_signed("PUT", f"/{BUCKET}/key", naming(agent, attempt), body)[0] == 200
+        is_repeat = (agent, attempt, body) == (BOTO3, 2, b"other")
+        assert store.get("key") == (b"between" if is_repeat else body)
+        store.put("key", b"between")
+        time.sleep(1.01 - time.time() % 1)
+
+
+@pytest.mark.bug("B3002")
+def test_a_first_attempt_that_is_sent_twice_deletes_nothing_newer(fleet: Fleet, tenant: Tenant) -> None:
+    store = Store.with_bucket(fleet, tenant)
+    client, sent = Store(fleet, tenant).s3, []
+    client.meta.events.register("before-send.s3", lambda request, **_: sent.append(request))
+    client.delete_object(**KEY)
+    store.put("key", b"newer")
+    assert send(store, sent[0])[0] == 204
+    assert store.keys() == ["key"]
+
+
 def test_an_id_that_is_used_again_acknowledges_no_other_write(fleet: Fleet, tenant: Tenant) -> None:
-    store, same = Store.with_bucket(fleet, tenant), {"amz-sdk-invocation-id": "same"}
+    store, same = Store.with_bucket(fleet, tenant), naming(BOTO3)
     for key in "one", "two":
         assert store.send_signed("PUT", f"/{BUCKET}/{key}", same, b"first")[0] == 200
-    status, body = store.send_signed("PUT", f"/{BUCKET}/one", same, b"second")
+    status, body = store.send_signed("PUT", f"/{BUCKET}/one", naming(BOTO3, 2), b"second")
     assert status == 400 and b"amz-sdk-invocation-id" in body
     assert store.send_signed("DELETE", f"/{BUCKET}/two", same)[0] == 204
     assert (store.keys(), store.get("one")) == (["one"], b"first")
@@ -197,7 +252,8 @@ def test_a_full_disk_takes_deletions_and_their_repeats(labs: Labs) -> None:
         with refused("ServiceUnavailable"):
             for number in itertools.count():
                 store.put(f"{size}/{number}", os.urandom(size))
-    store.s3.delete_object(Bucket=BUCKET, Key="absent")
+    # Without an id, a deletion that finds nothing stores nothing.
+    assert store.send_signed("DELETE", f"/{BUCKET}/absent")[0] == 204
     for key in "empty", f"{4 * MIB}/0":
         held, answer = call_twice(store, "delete_object", Bucket=BUCKET, Key=key)
         assert send(store, held) == answer and key not in store.keys()

@@ -104,7 +104,7 @@ pub struct Call {
     /// The size of the body that it stores.
     body_bytes: AtomicU64,
     body_md5: OnceLock<[u8; 16]>,
-    attempt: Option<Attempt>,
+    attempt: Option<parking_lot::Mutex<Attempt>>,
     deletes: bool,
     start: parking_lot::Mutex<Option<Start>>,
     cutoff: Cutoff,
@@ -138,7 +138,8 @@ impl Call {
     }
 
     pub fn being(self, request: &Request) -> Self {
-        Self { attempt: Attempt::of(request, self.validity), deletes: once::deletes(request), ..self }
+        let attempt = Attempt::of(request, self.validity, self.began.since_epoch()).map(Into::into);
+        Self { attempt, deletes: once::deletes(request), ..self }
     }
 
     /// Notes the body that the client has sent, once all of it has been checked.
@@ -238,13 +239,31 @@ impl Call {
         &self,
         work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
     ) -> Result<Option<T>> {
-        let attempt = self.attempt;
-        let look = move |txn: &mut FileTxn| match (work(txn), attempt) {
-            (Err(error @ Failure::Files(FileError::Region(_))), _) => Err(error),
-            (Err(_), Some(attempt)) if attempt.is_repeat(txn)? => Ok(None),
-            (found, _) => found.map(Some),
+        let attempt = self.attempt();
+        let look = move |txn: &mut FileTxn| {
+            let (is_repeat, horizon) = attempt.map(|it| it.look(txn)).transpose()?.unwrap_or_default();
+            match work(txn) {
+                Err(error @ Failure::Files(FileError::Region(_))) => Err(error),
+                Err(_) if is_repeat => Ok((None, horizon)),
+                found => Ok((Some(found?), horizon)),
+            }
         };
-        Ok(self.read(look).await?.0)
+        let (found, horizon) = self.read(look).await?.0;
+        self.attempt.iter().for_each(|attempt| attempt.lock().extend(horizon));
+        Ok(found)
+    }
+
+    /// Call it between the steps of long work, so that no other attempt's entry can come and go unseen.
+    pub async fn keep_watch(&self) {
+        let now = || self.session.time().since_epoch();
+        if self.attempt.as_ref().is_some_and(|attempt| attempt.lock().begin_look(now())) {
+            // A look that fails leaves the horizon where it was.
+            let _ = Box::pin(self.foresee(|_| Ok(()))).await;
+        }
+    }
+
+    fn attempt(&self) -> Option<Attempt> {
+        self.attempt.as_ref().map(|attempt| *attempt.lock())
     }
 
     /// The answer for a call whose work [another attempt has done](Call::foresee).
@@ -267,9 +286,9 @@ impl Call {
         work: impl Fn(&mut FileTxn) -> Result<std::result::Result<T, E>> + Send + Sync + 'static,
     ) -> Result<(std::result::Result<T, E>, Passed)> {
         let grace = time_for_body(self.body_bytes.load(Relaxed));
-        let attempt = self.attempt.map(|it| it.with_body(self.body_md5.get().copied(), grace));
-        let may_remember = self.session.machine().levels.allow(Level::NINE);
-        let terms = Terms { attempt, deletes: self.deletes, may_remember };
+        let attempt = self.attempt().map(|it| it.with_body(self.body_md5.get().copied(), grace));
+        let may_store_ordinal = self.session.machine().levels.allow(Level::TEN);
+        let terms = Terms { attempt, deletes: self.deletes, may_store_ordinal };
         self.change(move |txn| once::run(txn, terms, &work)).await
     }
 

@@ -184,7 +184,7 @@ async fn store(
     call.allow_time_for(len);
     let (writer, mut hashers) = (call.session.files().writer().with_len(len), Hashers::new(algorithm));
     if len <= SMALL_BODY_BYTES {
-        let content = write(writer, data.inspect_ok(|data| hashers.update(data))).await?;
+        let content = write(call, writer, data.inspect_ok(|data| hashers.update(data))).await?;
         return Ok((content, hashers.finish()));
     }
     let is_ranged = len.saturating_mul(number) <= RANGED_OBJECT_BYTES;
@@ -192,7 +192,7 @@ async fn store(
     let (queue, blocks) = mpsc::channel(HASH_QUEUE_BLOCKS);
     let share = call.session.share();
     let digests = share.spawn(hash(share.clone(), hashers, blocks, len));
-    let content = write(writer.with_copies_to(queue), data).await?;
+    let content = write(call, writer.with_copies_to(queue), data).await?;
     Ok((content, digests.await.map_err(|_| FileError::Interrupted)???))
 }
 
@@ -223,10 +223,11 @@ async fn hash(
     Ok(hashers.finish())
 }
 
-async fn write(mut writer: Writer, data: impl Stream<Item = Result<Bytes>>) -> Result<Content> {
+async fn write(call: &Call, mut writer: Writer, data: impl Stream<Item = Result<Bytes>>) -> Result<Content> {
     let mut data = pin!(data);
     while let Some(piece) = data.next().await {
         writer.write(piece?).await.map_err(of_staging)?;
+        call.keep_watch().await;
     }
     writer.finish().await.map_err(of_staging)
 }
