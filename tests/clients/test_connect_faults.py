@@ -258,3 +258,17 @@ def test_it_follows_a_reload_and_lets_the_old_process_end(labs: Labs) -> None:
     with connected(lab, tenant) as connect, counting(connect):
         for host in lab.hosts:
             assert lab.reload(host).wait(60)
+
+
+@pytest.mark.bug("B3122", open="shut out")
+def test_a_hung_relay_costs_no_error_at_the_limit_on_connections(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    lab.admin("tenant", "set-limits", tenant.name, "--connections=2")
+    lab.settle()
+    relays = {"through {}:{}".format(*lab.address(host)): host for host in lab.others(tenant)}
+    with connected(lab, tenant, list(relays.values()), "--indirect") as connect:
+        client = connect.client()
+        eventually("it is let in", lambda: client("SET", "n", 1) == "OK")
+        with lab.paused(relays[connect.ways()[-1]]):
+            assert client("INCR", "n") == 2, "it is shut out by its own connections"

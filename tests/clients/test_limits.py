@@ -160,3 +160,10 @@ def test_the_clients_of_connect_keep_to_the_rate_and_are_listed(fleet: Fleet, te
         assert 50 < len(counts) <= 100 * (time.monotonic() - began + 1.1)
         limit(fleet, tenant, "--requests=none")
         assert counts == list(range(1, int(client.get("count") or 0) + 1))
+
+
+@pytest.mark.bug("B3145")
+def test_a_rate_in_bits_is_not_taken_for_bytes(fleet: Fleet, tenant: Tenant) -> None:
+    with pytest.raises(subprocess.CalledProcessError):
+        limit(fleet, tenant, "--traffic=100Mb/s")
+    assert limit(fleet, tenant, "--traffic=12.5MB/s")["traffic_bytes_per_second"] == 12_500_000

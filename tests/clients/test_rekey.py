@@ -1,4 +1,4 @@
-"""`tenant rekey`, on a fleet that release 0.9.0 left, under a stock client."""
+"""`tenant rekey`, on a fleet that release 0.9.0 left, and what `host revoke` says of secrets."""
 
 import json
 import subprocess
@@ -6,8 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Event
 
+import pytest
 import redis
 from fleet import Fleet, Tenant
+from lab import Labs, via
 from test_upgrade import HOUR, MADE_AT, assert_holds_everything, keelbox, settled, started, succeeds
 from waiting import eventually
 
@@ -62,3 +64,23 @@ def test_tenants_of_0_9_0_get_keys_of_their_own_while_they_are_served(tmp_path: 
         assert fleet.redis(busy).mget(acknowledged) == [key.encode() for key in acknowledged]
         audit = succeeds(tmp_path, *PATIENTLY, "audit", busy.name, "--receipt", told["receipt"])
         assert "descends" in audit and "changed the key" in audit
+
+
+@pytest.mark.bug("B3141")
+def test_revoking_a_host_that_has_only_relayed_says_that_it_may_know_secrets(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    [relay] = set(lab.hosts) - {tenant.host}
+    assert lab.insist(via(tenant, relay), "SET", "key", 1) == "OK"
+    assert "may know any tenant's secrets" in lab.admin("host", "revoke", relay, "--yes", "--force")
+
+
+@pytest.mark.bug("B3141", open="stays unlisted")
+def test_revoking_a_host_lists_the_source_of_a_clone_that_it_has_built(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [source] = lab.tenants
+    [builder] = set(lab.hosts) - {source.host}
+    lab.admin("tenant", "clone", source.name, "--as=copy", f"--host={builder}")
+    said = lab.admin("host", "revoke", builder, "--yes", "--force")
+    assert "copy" in said.split()
+    assert source.name in said.split(), "the source stays unlisted"

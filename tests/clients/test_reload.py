@@ -16,7 +16,7 @@ from lab import Lab, Labs, via
 from processes import Pid
 from programs import Runner, read_line, shell
 from s3 import NO_RETRIES, Store
-from waiting import Probe, eventually
+from waiting import Probe, eventually, within
 
 ENCLAVE = KEELBOX.with_name("keelbox-enclave")
 FAILED = "the reload has failed"
@@ -212,3 +212,28 @@ def test_a_program_on_a_volume_runs_on(labs: Labs) -> None:
             assert read_line(run.stdout) == f"{number}\n"
             if host:
                 lab.reload(host)
+
+
+@pytest.mark.bug("B3100")
+def test_a_successor_is_not_reloaded_while_the_old_process_may_take_the_host_back(labs: Labs) -> None:
+    """The distant ledger gives the pause a second to come between the ports and the last tenant."""
+    lab, file, noted = labs.start(hosts=1, rtt="400ms"), labs.folder / "program", labs.folder / "pids"
+    (tenant,), (host,) = lab.tenants, lab.hosts
+    start_from(lab, host, file)
+    replace(file, f'echo $$ >> {noted}; exec {ENCLAVE} "$@"')
+    lab.insist(tenant, "SET", "key", "kept")
+    eventually("it is counted", lambda: lab.metric(host, "keelbox_requests_total"))
+    lab.signal(signal.SIGUSR2, host)
+    eventually("a new process answers", lambda: not lab.metric(host, "keelbox_requests_total"), pause=0.005)
+
+    def running() -> list[Pid]:
+        later = dict.fromkeys([*map(int, noted.read_text().split()), *lab.successors(host)])
+        return [it for it in [old, *map(Pid, later)] if it.is_running()]
+
+    old = Pid(lab.nodes[host]["pid"])
+    with lab.paused(host):
+        eventually("it has gone on alone", lambda: "has taken over" in lab.log(host))
+        running()[-1].send_signal(signal.SIGUSR2)
+        within(8, lambda: lab.log(host).count("has taken over") == 2)
+    [lab.nodes[host]["pid"]] = eventually("one is left", lambda: len(left := running()) == 1 and left or None)
+    assert lab.insist(tenant, "GET", "key") == b"kept"

@@ -32,9 +32,7 @@ impl Admin {
 
     /// Whether a revoked host can open what the tenant writes, or any host can.
     pub fn is_exposed(&self, head: &Head) -> bool {
-        let revoked = self.ledger.revoked();
-        Boxes::of(head.descriptor())
-            .is_none_or(|it| it.readers().is_none() || it.are_read_by(&revoked.borrow()))
+        Boxes::expose(head.descriptor(), &self.ledger.revoked().borrow())
     }
 
     /// The living tenants with a secret that `host` may have had, because it has held them or because any host could open them.

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::{Env, Error};
 
-/// A lent key is forgotten once it has not been used for between one and two of these.
+/// A lent key is forgotten once nothing has used or held it for between one and two of these.
 const LOAN_REVIEW: Duration = Duration::from_secs(60);
 
 pub(crate) async fn review_loans(env: Arc<Env>) {

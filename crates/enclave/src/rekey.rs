@@ -20,7 +20,7 @@ const REKEYS_AT_ONCE: usize = 4;
 
 fn old_bundle(host: &HostName) -> Error {
     Error::Refused(format!(
-        "{host} has a bundle from before 0.9.0, so every host could open the new key; run `keelbox init` again, and restart it with its new bundle"
+        "{host} has a bundle from before 0.10.0, so every host could open the new key; run `keelbox init` again, and restart it with its new bundle"
     ))
 }
 
@@ -66,7 +66,7 @@ impl Env {
     }
 }
 
-/// Rekeys each tenant that is served here, and whose newest key a revoked host has had.
+/// Rekeys each tenant that is served here, and whose newest key a revoked host can open.
 pub(crate) async fn take_keys_back(enclave: Enclave) {
     let mut revocations = enclave.env.ledger.revoked();
     if revocations.wait_for(|it| !it.is_empty()).await.is_err() {
@@ -79,7 +79,7 @@ pub(crate) async fn take_keys_back(enclave: Enclave) {
             let Phase::Serving(serving) = tenant.0.phase.borrow().clone() else { return None };
             let head = serving.head.lock().clone();
             // A drain that waited for a mirror would hold up the fence that brings one.
-            (Boxes::of(head.descriptor())?.are_read_by(&revoked) && serving.can_publish()).then_some(head)
+            (Boxes::expose(head.descriptor(), &revoked) && serving.can_publish()).then_some(head)
         }));
         stream::iter(exposed).for_each_concurrent(REKEYS_AT_ONCE, |head| take_back(&enclave, head)).await;
     }

@@ -30,6 +30,11 @@ impl Material {
         constant_time::verify_slices_are_equal(self.bytes(), other.bytes()).is_ok()
     }
 
+    /// Whether it has any clone but those among `known`.
+    pub(crate) fn has_clones_beside<'a>(&self, known: impl Iterator<Item = &'a Self>) -> bool {
+        Arc::strong_count(&self.0) > known.filter(|it| Arc::ptr_eq(&it.0, &self.0)).count()
+    }
+
     pub(crate) fn bytes(&self) -> &[u8; 32] {
         &self.0
     }

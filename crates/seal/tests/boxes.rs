@@ -90,6 +90,11 @@ fn only_holders_and_the_recovery_key_open_it() {
         keys.review_loans();
         keys.secret_of(&head).unwrap();
     }
+    // B3142: a long restore looks the key up only at its start and its end.
+    let held = keys.key_of(&head).unwrap();
+    (0..5).for_each(|_| keys.review_loans());
+    keys.key_of(&head).unwrap();
+    drop(held);
     (0..2).for_each(|_| keys.review_loans());
     keys.key_of(&head).unwrap_err();
 }

@@ -79,7 +79,7 @@ impl Connect {
         let ((ours, theirs), outpost, place) =
             (tokio::io::duplex(1 << 16), self.outpost.clone(), self.closes.admit());
         let number = place.number();
-        tokio::spawn(async move { outpost.serve(Box::new(theirs), place, |_| ()).await });
+        tokio::spawn(async move { outpost.serve(Box::new(theirs), place, |_| None).await });
         (BufReader::new(Box::new(ours)), number)
     }
 

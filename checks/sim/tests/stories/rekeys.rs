@@ -102,6 +102,22 @@ fn a_tenant_without_boxes_gets_them_under_load() {
     });
 }
 
+/// B3144.
+#[test]
+fn a_tenant_without_boxes_gets_them_once_any_host_is_revoked() {
+    play(Shape { has_old_tenants: true, ..two_cells() }, |fleet, _| {
+        fleet.run_for(9000);
+        let first = fleet.head(0).unwrap();
+        let stolen = strangers(fleet, &first)[0];
+        let (keys, host) = (keyring(fleet, stolen), fleet.host_name(stolen));
+        let revoked = fleet.administer(async move |admin| admin.revoke(&host, false, true, drop).await);
+        fleet.wait(revoked).unwrap().unwrap();
+        assert!(fleet.run_until(|fleet| fleet.head(0).is_ok_and(|it| keys.key_of(&it).is_err())));
+        fleet.destroy(stolen);
+        await_rewriting(fleet);
+    });
+}
+
 #[test]
 fn a_holder_that_was_down_as_its_tenant_left_and_was_rekeyed_removes_its_copy() {
     for has_old_tenants in [false, true] {

@@ -77,6 +77,8 @@ impl Stage {
 pub struct Succession {
     /// Cancelled when this process retires, which ends all its work on the disk and for the fleet.
     pub retired: CancellationToken,
+    /// Cancelled once no earlier process can take the host back, since each has retired or ended.
+    pub unrivalled: CancellationToken,
     /// The peer port as this machine reaches it. It leads to whichever process takes connections.
     pub(crate) own_port: String,
     /// The connections of the front ends.
@@ -96,7 +98,12 @@ impl Succession {
     pub(crate) fn new(own_port: String, has_predecessor: bool) -> Self {
         let clients = TaskTracker::new();
         clients.close();
+        let unrivalled = CancellationToken::new();
+        if !has_predecessor {
+            unrivalled.cancel();
+        }
         Self {
+            unrivalled,
             retired: CancellationToken::new(),
             own_port,
             clients,

@@ -40,7 +40,7 @@ impl Enclave {
             drop(link);
             succession.stage.send_replace(Stage::Taking);
             env.starts.add_permits(turns.min(TENANTS_AT_ONCE));
-            enclave.take_the_rest().await;
+            let has_retired = enclave.take_the_rest().await;
             *succession.predecessor.lock() = None;
             env.starts.add_permits(turns.saturating_sub(TENANTS_AT_ONCE));
             // One that has not left the disk in order may have called commits durable that only its log has.
@@ -49,11 +49,16 @@ impl Enclave {
             env.usage.save().await;
             succession.become_sole();
             tracing::info!("this process has taken over from its predecessor");
+            // One that was only paused ends this process when it wakes, and would not end a successor of this one.
+            if !has_retired {
+                gone.cancelled().await;
+            }
+            succession.unrivalled.cancel();
         });
     }
 
-    /// The predecessor may have tenants that it was given after this process read the ledger.
-    async fn take_the_rest(&self) {
+    /// The predecessor may have tenants that it was given after this process read the ledger. Says whether it has retired.
+    async fn take_the_rest(&self) -> bool {
         let env = &self.env;
         loop {
             match env.succession.ask(Request::Finish).await {
@@ -62,8 +67,11 @@ impl Enclave {
                         self.take_up(head);
                     }
                 }),
-                Some(Response::Retired(counts)) => return env.usage.add_predecessors(counts),
-                _ => return,
+                Some(Response::Retired(counts)) => {
+                    env.usage.add_predecessors(counts);
+                    return true;
+                }
+                _ => return false,
             }
             sleep(POLL).await;
         }

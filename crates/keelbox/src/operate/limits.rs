@@ -42,7 +42,14 @@ fn parse_count(text: &str) -> Result<Limit> {
 }
 
 fn parse_traffic(text: &str) -> Result<Limit> {
-    parse_with(text, |text| parse_size(text.strip_suffix("/s").unwrap_or(text)))
+    parse_with(text, |text| {
+        let size = text.strip_suffix("/s").unwrap_or(text);
+        anyhow::ensure!(
+            !size.ends_with('b'),
+            "a small b could mean bits: give bytes, with a capital B, such as 12.5MB/s for 100 megabits"
+        );
+        parse_size(size)
+    })
 }
 
 fn parse_with(text: &str, parse: impl Fn(&str) -> Result<u64>) -> Result<Limit> {

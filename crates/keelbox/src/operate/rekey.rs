@@ -13,6 +13,9 @@ use crate::output::say;
 /// Each stands still for one fence.
 const REKEYS_AT_ONCE: usize = 16;
 const SECRETS_ADVICE: &str = "`keelbox tenant rotate-secret` and `keelbox tenant credential` replace them";
+/// No fence records a loan.
+const LOANS: &str = "A host is also lent a key to clone, recover, restore or change a tenant that it does not hold. \
+                     Rekey those by name.";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -24,7 +27,7 @@ Its secrets, receipts, backups and auditors' files go on working.")]
 pub struct Rekey {
     #[arg(required_unless_present = "exposed")]
     name: Option<TenantName>,
-    /// Every tenant that a revoked host can open, or that any host can, such as those from before 0.9.0
+    /// Every tenant that a revoked host can open, or that any host can, such as those from before 0.10.0
     #[arg(long, conflicts_with = "name")]
     exposed: bool,
 }
@@ -63,7 +66,7 @@ async fn rekey_exposed(admin: &Admin) -> Result<()> {
         "{failed} of {} tenants are still exposed; it is safe to run this again",
         heads.len()
     );
-    say!("No tenant's newest key is open to a revoked host, or to every host.");
+    say!("No tenant's newest key is open to a revoked holder, or to every host. {LOANS}");
     if !heads.is_empty() {
         say!("A host that had an old key knows that tenant's secrets. If one has leaked, {SECRETS_ADVICE}.");
     }
@@ -74,13 +77,11 @@ pub async fn after_revocation(admin: &Admin, host: &HostName) {
     let Ok(heads) = admin.known_to(host).await else {
         return say!("The ledger does not say which tenants it has held. Run this again to list them.");
     };
-    if heads.is_empty() {
-        return;
+    if !heads.is_empty() {
+        say!("It has had the keys and secrets of these tenants:");
+        heads.iter().for_each(|it| say!("  {}", it.descriptor().name));
+        say!("Owners change those keys. `keelbox tenant rekey --exposed` sees to any that are left.");
     }
-    say!("It may know the secrets of these tenants:");
-    heads.iter().for_each(|it| say!("  {}", it.descriptor().name));
-    say!(
-        "Owners change the keys of those that it has held. `keelbox tenant rekey --exposed` sees to any that are left."
-    );
-    say!("If it has leaked, it can still log in with those secrets: {SECRETS_ADVICE}.");
+    say!("It may know any tenant's secrets, since it saw each login that came through it. {LOANS}");
+    say!("If it has leaked, replace the secrets of every tenant that may have used it: {SECRETS_ADVICE}.");
 }

@@ -96,7 +96,7 @@ impl Reloads {
     pub async fn obey(mut self, enclave: &Enclave, relay_for: Duration) {
         let relatives = self.relatives.clone();
         let obey = async {
-            enclave.env().succession.until_sole().await;
+            enclave.env().succession.unrivalled.cancelled().await;
             let successor = loop {
                 self.signals.recv().await;
                 tracing::info!("reloading");

@@ -4,6 +4,7 @@
 //! one spur after another.
 
 use std::{
+    pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -72,6 +73,8 @@ struct Tunnels<Look> {
     outpost: Arc<Outpost>,
     place: Place,
     look: Look,
+    /// What has been read waits for this look.
+    looking: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
     /// When its last tunnel had logged in.
     admitted: Option<Instant>,
     stopping: Option<Rare<WaitForCancellationFutureOwned>>,
@@ -129,11 +132,16 @@ impl Outpost {
     }
 
     /// Serves a client for as long as it stays. `look` is told of each read, and must note every close that has happened by then, among the connections
-    /// of the `place`'s port.
-    pub async fn serve(self: &Arc<Self>, stream: Stream, place: Place, look: impl Fn(Reading)) {
+    /// of the `place`'s port. It may do so later, and then gives a token that says when it has.
+    pub async fn serve(
+        self: &Arc<Self>,
+        stream: Stream,
+        place: Place,
+        look: impl Fn(Reading) -> Option<CancellationToken>,
+    ) {
         let conversation = Conversation::beside(self.port.tenant.clone(), place.number(), Instant::now());
         let stopping = Some(Rare::new(Box::pin(self.stopping.child_token().cancelled_owned())));
-        let way = Tunnels { outpost: self.clone(), place, look, admitted: None, stopping };
+        let way = Tunnels { outpost: self.clone(), place, look, looking: None, admitted: None, stopping };
         self.port.serve_by(stream, conversation, way, &NoWitness).await;
     }
 
@@ -177,7 +185,7 @@ impl Outpost {
     }
 }
 
-impl<Look: Fn(Reading)> Way for Tunnels<Look> {
+impl<Look: Fn(Reading) -> Option<CancellationToken>> Way for Tunnels<Look> {
     type Found = Box<Link>;
 
     fn seek(
@@ -209,8 +217,10 @@ impl<Look: Fn(Reading)> Way for Tunnels<Look> {
     }
 
     fn note_input(&mut self, reading: Reading) {
-        (self.look)(reading);
-        self.place.note_input();
+        match (self.look)(reading) {
+            Some(looked) => self.looking = Some(Box::pin(looked.cancelled_owned())),
+            None => self.place.note_input(),
+        }
     }
 
     fn review(
@@ -229,6 +239,13 @@ impl<Look: Fn(Reading)> Way for Tunnels<Look> {
         if conversation.unanswered_since().is_some_and(|since| clock.is_past(since + DOUBT)) {
             self.outpost.has_doubt.store(true, Relaxed);
             clock.is_past(clock.now + REMINDER);
+        }
+        if let Some(looking) = &mut self.looking {
+            if looking.as_mut().poll(context).is_pending() {
+                return Verdict::Wait;
+            }
+            self.looking = None;
+            self.place.note_input();
         }
         // Its reads still wait, so that they see what the closed connections have written.
         let verdict = self.place.verdict(context, clock);

@@ -30,7 +30,7 @@ use tokio::{
     net::{TcpSocket, TcpStream},
     time::sleep,
 };
-use tokio_util::task::TaskTracker;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use super::peers::{Ends, Peer, Peers};
 
@@ -63,6 +63,8 @@ struct State {
     sockets: BTreeMap<u64, (RawFd, Ends)>,
     /// The connections whose closes may not arrive at once.
     backed_up: BTreeSet<u64>,
+    /// The end of a look that is due, and has not begun.
+    next_look: Option<CancellationToken>,
 }
 
 fn has_much(socket: RawFd) -> bool {
@@ -99,7 +101,8 @@ impl Door {
         let (address, events) = (listener.local_addr()?, crate::sys::watch(events)?);
         let (arrivals, (closes, clients, sockets, backed_up)) =
             (epoll::create(CreateFlags::CLOEXEC)?, Default::default());
-        let state = State { listener: Some(listener), was_whole: true, sockets, backed_up }.into();
+        let state =
+            State { listener: Some(listener), was_whole: true, sockets, backed_up, next_look: None }.into();
         Ok((Arc::new(Self { events, arrivals, state, closes, peers, outpost, clients }), address))
     }
 
@@ -121,16 +124,30 @@ impl Door {
         self.clients.close();
     }
 
-    /// Takes a read of one connection's. All that had been closed before it is noted, if it has brought requests.
-    fn note_read(self: &Arc<Self>, number: u64, Reading { is_full, has_requests }: Reading) {
+    /// Takes a read of one connection's. If it has brought requests, all that had been closed before it is noted: at once, or
+    /// by the time that the result is cancelled.
+    fn note_read(self: &Arc<Self>, number: u64, reading: Reading) -> Option<CancellationToken> {
+        let mut state = self.state.lock();
         // It may have made room for a close that has been waiting.
-        if is_full
-            && let State { sockets, backed_up, .. } = &mut *self.state.lock()
-            && sockets.contains_key(&number)
-        {
-            backed_up.insert(number);
+        if reading.is_full && state.sockets.contains_key(&number) {
+            state.backed_up.insert(number);
         }
-        self.look(has_requests);
+        if !reading.has_requests || state.backed_up.is_empty() {
+            drop(state);
+            self.look(reading.has_requests);
+            return None;
+        }
+        // Such a look asks about each of them, so all the connections that are ready now read first, and share one.
+        let looked = state.next_look.get_or_insert_with(|| {
+            let door = self.clone();
+            tokio::spawn(async move {
+                let looked = door.state.lock().next_look.take();
+                door.look(true);
+                looked.inspect(CancellationToken::cancel);
+            });
+            CancellationToken::new()
+        });
+        Some(looked.clone())
     }
 
     /// Accepts all that are waiting, and notes the closes. Says whether it could. It usually makes two system calls.
@@ -216,5 +233,40 @@ impl Door {
             sockets.remove(&number);
         });
         Ok(number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{io::Write, sync::atomic::Ordering::Relaxed};
+
+    use keelbox_machine::Machine;
+
+    use super::*;
+
+    /// B3124.
+    #[tokio::test]
+    async fn connections_that_are_read_together_share_one_look() {
+        const CLIENTS: usize = 100;
+        let outpost = Outpost::new(Machine::os(), "tenant").unwrap();
+        let (door, address) =
+            Door::open(([127, 0, 0, 1], 0).into(), Peers::open().unwrap(), outpost).unwrap();
+        let pipeline = b"*2\r\n$4\r\nINCR\r\n$1\r\nn\r\n".repeat(3 * MUCH_BYTES / 21);
+        let _clients = Vec::from_iter((0..CLIENTS).map(|_| {
+            #[allow(clippy::disallowed_methods)]
+            let mut client = std::net::TcpStream::connect(address).unwrap();
+            client.write_all(&pipeline).unwrap();
+            client
+        }));
+        let is_unread =
+            |(socket, _): &(RawFd, Ends)| crate::sys::unread_bytes(*socket).unwrap() == pipeline.len();
+        while door.state.lock().sockets.len() < CLIENTS {
+            door.look(false);
+        }
+        while door.state.lock().sockets.values().any(is_unread) || door.state.lock().next_look.is_some() {
+            tokio::task::yield_now().await;
+        }
+        let asked = door.peers.asked.load(Relaxed);
+        assert!((CLIENTS..20 * CLIENTS).contains(&asked), "{asked}");
     }
 }

@@ -29,16 +29,26 @@ pub enum Peer {
 /// The client's address, and the port's.
 pub type Ends = (SocketAddr, SocketAddr);
 
-pub struct Peers(OwnedFd);
+pub struct Peers {
+    socket: OwnedFd,
+    #[cfg(test)]
+    pub asked: std::sync::atomic::AtomicUsize,
+}
 
 impl Peers {
     pub fn open() -> io::Result<Self> {
         let (family, flags) = (AddressFamily::NETLINK, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK);
-        Ok(Self(rustix::net::socket_with(family, SocketType::DGRAM, flags, Some(netlink::SOCK_DIAG))?))
+        Ok(Self {
+            socket: rustix::net::socket_with(family, SocketType::DGRAM, flags, Some(netlink::SOCK_DIAG))?,
+            #[cfg(test)]
+            asked: 0.into(),
+        })
     }
 
     /// It fails for a socket that is gone. That has sent its close or its reset.
     pub fn ask(&self, (client, port): Ends) -> io::Result<Peer> {
+        #[cfg(test)]
+        self.asked.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         let octets = |address: SocketAddr| match address.ip() {
             IpAddr::V4(ip) => [&ip.octets()[..], &[0; 12]].concat(),
             IpAddr::V6(ip) => ip.octets().to_vec(),
@@ -60,9 +70,9 @@ impl Peers {
             &[0; 4],
             &[0xff; 8],
         ];
-        rustix::net::send(&self.0, &request.concat(), SendFlags::empty())?;
+        rustix::net::send(&self.socket, &request.concat(), SendFlags::empty())?;
         let mut reply = [0; 256];
-        let (len, _) = rustix::net::recv(&self.0, &mut reply, RecvFlags::empty())?;
+        let (len, _) = rustix::net::recv(&self.socket, &mut reply, RecvFlags::empty())?;
         if len < UNSENT_AT + 4 || reply[4..6] != SOCK_DIAG_BY_FAMILY.to_ne_bytes() {
             return Err(io::ErrorKind::NotFound.into());
         }

@@ -66,8 +66,13 @@ impl Boxes {
     }
 
     /// Whether one of the `revoked` hosts has had a box for the newest key.
-    pub fn are_read_by(&self, revoked: &BTreeSet<HostName>) -> bool {
+    fn are_read_by(&self, revoked: &BTreeSet<HostName>) -> bool {
         self.readers.iter().any(|(host, _)| revoked.contains(host))
+    }
+
+    /// Whether any host can open what this descriptor's tenant writes, or one of the `revoked` can.
+    pub fn expose(descriptor: &Descriptor, revoked: &BTreeSet<HostName>) -> bool {
+        Self::of(descriptor).is_none_or(|it| it.readers().is_none() || it.are_read_by(revoked))
     }
 
     /// Whether `host` is a reader, or a recent rekey has found it a revoked one.

@@ -253,7 +253,7 @@ impl Keyring {
         )
     }
 
-    /// Keeps a lent key in memory, until it has not been used between two [reviews](Self::review_loans).
+    /// Keeps a lent key in memory, until it has been neither used nor held between two [reviews](Self::review_loans).
     pub fn borrow(&self, head: &Head, lent: &KeyBox) -> Result<(), Error> {
         self.open_box(head.tenant(), head.descriptor(), lent, true)
     }

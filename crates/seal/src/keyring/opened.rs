@@ -22,7 +22,7 @@ struct Known {
 struct Line {
     public_key: PublicKey,
     key: TenantKey,
-    /// If it is lent, whether it has been used since the last review.
+    /// If it is lent, whether it has been used or held since the last review.
     loan: Option<bool>,
 }
 
@@ -92,8 +92,14 @@ impl Opened {
     }
 
     pub fn review_loans(&mut self) {
-        self.0.retain(|_, Known { lines, .. }| {
-            let ended = lines.extract_if(.., |it| !it.loan.as_mut().is_none_or(std::mem::take)).count();
+        self.0.retain(|_, Known { first, lines }| {
+            // Work that still has the key may look it up again, however long it takes.
+            let kept = || lines.iter().map(|it| &it.key.first).chain([&*first]);
+            let is_held = lines.iter().any(|it| it.loan.is_some() && it.key.first.has_clones_beside(kept()));
+            let has_lapsed = |it: &mut Line| {
+                it.loan.as_mut().is_some_and(|it| !std::mem::replace(it, is_held) && !is_held)
+            };
+            let ended = lines.extract_if(.., has_lapsed).count();
             ended == 0 || !lines.is_empty()
         });
     }
