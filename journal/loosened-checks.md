@@ -138,3 +138,39 @@ This reader did not read the changes to the tests of Redis, S3, volumes, `keelbo
 If that anchor's append is still under way when the next frame stops naming the lap before, a power cut can keep only the later one. Damage to the old lap, which alone has the row's earlier anchor, would then go unnoticed.
 
 That sibling was then reproduced and fixed, as [B1925](bugs/B1925-a-row-left-its-lap-with-a-torn-append.md), whose test plays both power cuts. B936's test is back, on 0.8.0's stored fleet, and B894's recovers its tenant again.
+
+## Read again for 0.10.0
+
+A model that had written none of these read their changes. It built nothing, so it put no bug back to see a test fail.
+
+| Test | Change | Second reader |
+|---|---|---|
+| `test_history_that_is_lost` | Its files of history have 2 MiB, so 21,000 anchors fill two, where 330,000 did | As strict. The fault and the alert are the same |
+| Garbage that is collected by its bytes (B926) | Four scripts of 60 rounds replace one of 200, and an error is a failure | As strict. Five of 40 came first. In a model of the old collector those caught it for all 79 sizes of state while they shared one, but for only 40 to 59 with fresh states. Four of 60 catch it either way |
+| The merged waits | All call `waiting.within` | As strict. Each keeps its limit, and its last try |
+| Three tests of an unfinished upgrade | They start from 0.9.0's stored fleet | As strict |
+| A bare spare stops `upgrade finish` | Deleted with level 8 | **Lost.** No test upgrades a fleet that runs on a bare spare in one stop |
+| Two deletions on 0.8.0's stored fleet, one of them B936's | None | They now run at level 9, so they no longer reach level 8's watch |
+| A drain with no room (B1811) | It waits until the spare has noticed its full disk | Fair. Its assertions are the same |
+| A stolen bundle | New | Sound: the tenants that open must be exactly those that fences give the host. It does not demand that the source of the host's clone is not among them |
+| A paused ledger makes no write apply twice | Some write must get `UNKNOWN`, but need not have taken effect. Each call must end within 5 s | **Looser.** In a run where none takes effect, no count can show a repeat |
+| A killed host is replaced without a time-out (B1220) | 200 ms with steady links and disks, where it had 400 with stragglers | Stricter on time, and narrower |
+| B730's story | It waits 32 s for the scrub, where it waited 10 | Looser on time, and fair |
+| A busy run's patience (B96) | Output must resume within 9 s, where the other address had to be dialled | As strict |
+| B1961's lost tenant | It waits for `WRONGPASS` | Fair |
+| Relayed clients through a failover, lossy paths, and a revoked operator | They allow no `UNKNOWN`, shorter waits, and no obedience | Stricter |
+| `EXEC` in doubt | The replicas are paused too | Fair: a failover alone no longer leaves a doubt |
+
+These changed with the fixes of 0.9.0, and had no second reader or no decision.
+
+| Test | Second reader |
+|---|---|
+| The 21 tests of `--secret-file` | Most hid a secret among other files, which a run now refuses. **Three checks were lost, and are back:** the folders above the secret are read-only, a deploy beside it shows, and it stays hidden when its parent folder is renamed |
+| An archive's round trip | **Lost, and back.** It expects three points, and does not ask `list` |
+| B936's outage and B894's number | Both were restored in full |
+| B2, B914, B916, B1011, B1442 and B1482 | Nothing lost. Each asserts its limit exactly |
+| B6, B321, B879, B1125 and B1128 | Nothing lost. Each allows the limit, and asserts what is still promised |
+| B262 | The starved case now calls `msync`, so it tests the advice. No test shows the limit itself |
+| B1044 | Turned round by B1808, which follows Valkey 9.2. It also checks that nothing was deleted |
+| S3's forms and transfers | Nothing lost. URLs in version 2 are refused, and another test demands that. Forms keep both versions |
+| The fuzzer's example | Nothing lost. It was a URL in version 2 |

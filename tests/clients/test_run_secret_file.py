@@ -142,6 +142,45 @@ def test_a_secret_changes_nothing_around_it(runner: Runner, vault: Vault) -> Non
         assert "./src/inner" in seen and seen == runner.output(command)
 
 
+@pytest.mark.bug("B843")
+@pytest.mark.parametrize("vault", ["/var/tmp"], indirect=True)
+def test_the_folders_on_the_way_to_the_secret_are_read_only(runner: Runner, vault: Vault) -> None:
+    command = shell(f"for it in /var /var/tmp {vault.path.parent}; do mkdir $it/new 2>&1 || true; done")
+    assert runner.output(command, vault.flag, wrapper=vault.wrapper).count("Read-only") == 3
+
+
+@pytest.mark.bug("B1127")
+@pytest.mark.parametrize("vault", ["/var/tmp"], indirect=True)
+def test_a_deploy_shows_beside_the_secret(runner: Runner, vault: Vault) -> None:
+    deploy = (
+        "cd ..; mkdir -p all/{0}; echo {0} >all/{0}/app; ln -sfn all/{0} current; cp keys/secret keys/{0}"
+    )
+    vault.do(deploy.format(1))
+    look = f"echo $(cd {vault.path.parent}; cat current/app keys/* 2>&-)"
+    command = shell(f"{look}; read _; until test $({look}) != 1; do sleep 0.1; done; {look}")
+    with runner.start(command, vault.flag, wrapper=vault.wrapper) as run:
+        assert read_line(run.stdout) == "1\n"
+        vault.do(deploy.format(2))
+        assert run.communicate(b"\n", PATIENCE)[0] == b"2\n"
+
+
+@pytest.mark.bug("B843", "B1440")
+@pytest.mark.parametrize("base", ["/tmp", "/var/tmp"])
+def test_a_secret_stays_hidden_when_the_folder_above_it_is_renamed(runner: Runner, base: str) -> None:
+    """The program keeps that folder, too."""
+    with (
+        tempfile.TemporaryDirectory(dir=base) as folder,
+        vault_at(Path(folder, "app/keys"), runner.tenant.secret) as vault,
+    ):
+        Path(folder, "app/config").write_text("shown")
+        look = f"echo $(cat config keys/secret {folder}/*/keys/secret 2>&-)"
+        command = shell(f"cd {folder}/app; {look}; until test -e {folder}/old; do sleep 0.1; done; {look}")
+        with runner.start(command, vault.flag, wrapper=vault.wrapper) as run:
+            assert read_line(run.stdout) == "shown\n"
+            vault.do(f"mv {folder}/app {folder}/old")
+            assert read_line(run.stdout) == "shown\n"
+
+
 @pytest.mark.bug("B1441")
 def test_a_listing_follows_a_link_that_becomes_a_file_and_the_reverse(runner: Runner) -> None:
     with tempfile.TemporaryDirectory(dir="/tmp") as folder:

@@ -55,13 +55,13 @@ def test_garbage_is_collected_by_its_bytes(fleet: Fleet, tenant: Tenant, garbage
     client("SET", "page", os.urandom(100_000))
     script = f"""local page, list = redis.call('get', 'page'), '[' .. ('1,'):rep(5000) .. '1]'
         local weak, uncollected, most = setmetatable({{}}, {{__mode = 'v'}}), 0, 0
-        for i = ARGV[1] + 1, ARGV[1] + 40 do
+        for i = ARGV[1] + 1, ARGV[1] + 60 do
             if not weak[1] then weak[1], uncollected = {{}}, 0 end
             local _ = {garbage}
             uncollected = uncollected + 1 most = math.max(most, uncollected)
         end return most"""
-    # A script may run for only 1 s, so the 200 rounds are spread over five.
-    replies = [client("EVAL", script, 0, done) for done in range(0, 200, 40)]
+    # A script may run for only 1 s, so the rounds are spread over four.
+    replies = [client("EVAL", script, 0, done) for done in range(0, 240, 60)]
     assert all(isinstance(most, int) and most < 20 for most in replies), replies
 
 

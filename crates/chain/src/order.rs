@@ -38,9 +38,9 @@ pub enum Change {
     },
     /// It asked for what was already so, or the fence before it has expired.
     Other,
-    /// From level 9 on.
+    /// From level 10 on.
     SetLimits(TenantLimits),
-    /// From level 9 on.
+    /// From level 10 on.
     Rekey,
 }
 

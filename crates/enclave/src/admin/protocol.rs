@@ -143,9 +143,9 @@ pub enum Change {
     RevokeCredential(Label),
     /// From level 8 on. A deletion that is declined unless the tenant is still as an archive has it.
     DeleteAt(super::Mark),
-    /// From level 9 on.
+    /// From level 10 on.
     Limits(keelbox_chain::LimitsChange),
-    /// From level 9 on.
+    /// From level 10 on.
     Rekey,
 }
 
