@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FenceKind, Generation, Head, Record, Slot};
+use crate::{FenceKind, Generation, Head, Record, Slot, Version};
 
 /// How many generations a holder keeps, and a reinstatement carries. They fill a third of the largest record.
 const KEPT_SPANS: usize = 128;
@@ -102,7 +102,19 @@ impl Lineage {
         let is_shared = |span: &Span| self.reaches(span.generation, span.last) == Some(true);
         let deciding =
             other.spans().rfind(|span| is_shared(span) || span.last > span.first || span.is_restore);
-        self.head.tenant() == other.head.tenant() && deciding.is_some_and(|span| is_shared(&span))
+        self.head.tenant() == other.head.tenant()
+            && (deciding.is_some_and(|span| is_shared(&span))
+                || self.has_kept(&other.head, other.head.version()))
+    }
+
+    /// Whether a reinstatement since `other` has kept `version`, perhaps with no anchor that it knew of. It has if the head's fence
+    /// begins there, or later in the same segment, whose commits follow one another. A presumed head stands for unknown commits.
+    pub fn has_kept(&self, other: &Head, version: Version) -> bool {
+        let start = self.head.fence.version();
+        self.head.era() > other.era()
+            && !other.is_presumed()
+            && version != Version::EMPTY
+            && (version == start || version.segment == start.segment && version.number < start.number)
     }
 
     /// Whether going on from this head gives up nothing of `other`: no write, secret, grant, quota or deletion, and no choice that an

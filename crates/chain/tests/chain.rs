@@ -304,6 +304,19 @@ fn a_departure_is_marked_in_its_own_fence_and_counts_as_writes() {
     assert!(!Lineage::of(&plain).covers(&Lineage::of(&first)));
 }
 
+/// B3043
+#[test]
+fn a_reinstatement_has_the_writes_of_the_later_anchors_whose_commits_it_has_kept() {
+    let old = grown(&created(), "a");
+    let terms = Terms { version: Some((version(3), true)), ..Terms::of(&old) };
+    let fence = Head::reinstate_as(terms, Some(&old), &Lineage::of(&old), (Era(1), 7), [11; 16], &key());
+    let kept = Lineage::of(&grown(&then(old.clone(), fence), "1aa"));
+    let covers = |head: &Head| kept.covers(&Lineage::of(head));
+    assert_eq!(["a", "aa", "aa2", "aaa"].map(|steps| covers(&grown(&old, steps))), [true, true, true, false]);
+    let segment = SegmentId { generation: 1, random: [6; 16] };
+    assert!(!covers(&then(old.clone(), old.anchor(Version { segment, ..version(2) }, &key()))));
+}
+
 /// A creation with an origin, a change with two credentials and a suspension, and a boot that nobody ordered.
 #[test]
 fn grants_and_the_origin_are_passed_on_and_who_asked_is_not() {

@@ -105,4 +105,5 @@ fn is_of(other: &Lineage, head: &Head, version: &Version) -> bool {
     let has_its_number = !head.is_presumed() && other.spans().any(|span| span.generation.number == number);
     (number != head.generation().number && has_its_number)
         || (version.segment == theirs.segment && version.number <= theirs.number)
+        || other.has_kept(head, *version)
 }
