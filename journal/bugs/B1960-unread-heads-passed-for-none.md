@@ -31,6 +31,10 @@ After a forcing, a lasting bad block in `heads`, however old, stops the group un
 
 Two smaller fixes were dropped on paper. A flag in memory is gone at the next restart, and by then so is the file. Never replacing the file lets `heads.new` grow without end.
 
-## What is left
+## The remainder
 
-Wrong bytes with no error look like a torn tail, and count as a lost disk. So does a second unreadable `heads` while the first is still aside.
+Wrong bytes with no error still looked like a torn tail, and a second unreadable `heads` was replaced while the first was aside. A model, testing the archive, had a suspended tenant served in both ways.
+The file now says how much of it was synced, and each unread file gets a name of its own. [The design](../remembering-heads.md) has the options.
+`wrong_or_missing_bytes_never_pass_for_fewer_heads` and `every_unread_file_is_kept_until_it_has_been_read`, in `crates/mirror/tests/heads.rs`, test them.
+
+A file that has gone, or that is put back whole, still counts as a lost or an old disk. One that 0.9.0 wrote has no seal, so only damage to its beginning shows, until the first start of a later release replaces it.

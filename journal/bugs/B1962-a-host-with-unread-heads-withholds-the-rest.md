@@ -18,7 +18,7 @@ It gave 3 with readable files, with one such host of three, and if `heads.unread
 ## Fix
 
 The answer brings those heads, and says that there may be more. `reinstate` weighs them, asks that host for its later commits too, and still waits for it unless it is named in `--without`.
-`reinstate` and `status` name the file.
+`reinstate` and `status` name the file. Release 0.9.0 cannot read that answer, so it is given from level 10 on.
 
 Counting the host as silent while using its heads was the first idea. A silent host is not asked for its commits, so that would have given up writes which only commits show.
 

@@ -14,7 +14,8 @@ A fresh file of heads is always begun under that one name, and one that cannot b
 
 ## Fix
 
-Such a file is removed before a fresh one is begun. A save ends only once its file has been renamed, so nothing that was confirmed rests on `heads.new`. Losing it is what a power cut does.
+Such a file is set aside like an unread `heads`. One that has been read and cannot be written is removed, and made again.
+The first fix removed an unread one too, as a power cut might. But after a kill it has heads that no other file has.
 
 ## Test
 

@@ -15,11 +15,15 @@ An owner records a failed commit as void on two holders before it says "no effec
 
 ## Fix
 
-A host notes when it shows an operator a tenant's commits. If that was during the generation, its failed writes get `UNKNOWN`. The note comes before the look and is read after the voids are synced, so one of the two always sees the other.
+A holder notes in `heads` which generation's commits it has shown to an operator, and says so when it is asked to record a void. That generation's failed writes then get `UNKNOWN`. The note comes before the look and is read with the void, so one of the two always sees the other.
+The holder that offers a commit is [always asked](B3042-waived-hosts-record-of-a-failed-write-was-ignored.md).
 
-One case is left: a reinstatement `--without` an owner that still runs, and that reaches a mirror again within the 5 s for which its write waits. `docs/promises.md` states it, and no test shows it.
+The first fix had only the owner take that note, in memory. A model, testing the archive, then showed the case that it left: `reinstate --without` a frozen owner, which woke and answered `TRYAGAIN`.
+A mirror's answer needs level 10. If its disk cannot save the note, and it restarts before the void comes, the note is lost.
 
 ## Test
 
 That seed, in `checks/sim/tests/rekeys.rs`. It failed before the fix and passes after it, but a change of the schedule can take it off this path.
 Three scripted stories missed it. In each an anchor was sent, whose rejection gave `UNKNOWN` anyway. The mirror must be back in time to take the void, and must not count for the commit.
+
+`a_write_is_in_doubt_once_a_mirror_has_shown_it_to_an_operator`, in `checks/sim/tests/stories/voids.rs`, forces the order.

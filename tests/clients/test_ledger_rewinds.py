@@ -264,8 +264,9 @@ def test_rotations_on_two_branches_end_each_other(labs: Labs) -> None:
     lab = labs.start("--copies=1", hosts=2)
     first = lab.tenants[0]
     [stranger] = strangers(lab, first)
-    save_ledger(lab)
+    # It must have heard nothing that the copy lacks.
     lab.stop(stranger)
+    save_ledger(lab)
     lost = rotate(lab, first)
     lab.insist(lost, "SET", "k", "v")
     lab.stop(first.host)

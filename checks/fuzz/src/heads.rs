@@ -51,13 +51,13 @@ static GOOD: LazyLock<Good> = LazyLock::new(|| {
 });
 
 fn load(disk: &MemoryDisk, keys: &Keyring) -> Arc<HeadsFile> {
-    let file = HeadsFile::new(store(disk), keys.clone());
-    file.load().expect("damage is no error");
+    let file = HeadsFile::new(store(disk), keys.clone(), None);
+    file.load();
     file
 }
 
 fn all(file: &HeadsFile) -> Vec<Lineage> {
-    file.seen.names().iter().flat_map(|name| file.seen.named(name)).collect()
+    file.seen.at_least().names().iter().flat_map(|name| file.seen.at_least().named(name)).collect()
 }
 
 pub fn examples() -> Vec<Vec<u8>> {

@@ -264,7 +264,7 @@ fn remembers_a_rider(bug: Option<Bug>) -> bool {
         let name = name.clone();
         let seen = stage.fleet.in_enclave(mirror, async move |enclave| {
             enclave.env().undisputed_head(&name).await.unwrap();
-            enclave.env().mirrors.seen().named(&name)
+            enclave.env().mirrors.seen().at_least().named(&name)
         });
         stage.fleet.wait(seen).flatten().unwrap().iter().any(|seen| stage.copies_of(seen.head()) == 0)
     })

@@ -29,7 +29,7 @@ pub enum Condition {
     DiskFull,
     /// Its disk fails or hangs whatever is asked of it.
     DiskFailing,
-    /// Level 9. An earlier process has seen heads that this one cannot read.
+    /// Level 10. An earlier process has seen heads that this one cannot read.
     UnreadHeads,
     /// Level 10. It waits far longer for a processor than its neighbours do.
     Starved,

@@ -12,7 +12,7 @@ use std::{
 use keelbox_chain::{FenceKind, Head, Label, Owner, Record, SigningKey, TenantId, TenantName};
 use keelbox_commit::Signals;
 use keelbox_ledger_client::{Client, MAX_DOUBT, Verdict};
-use keelbox_machine::Machine;
+use keelbox_machine::{Machine, level::Level};
 use keelbox_mirror::Mirrors;
 use keelbox_region::{Error as RegionError, Store};
 use keelbox_seal::{Keyring, LedgerLayout};
@@ -136,10 +136,11 @@ impl Env {
         let mut conditions = self.conditions.lock().clone();
         conditions.retain(|it| *it != Condition::Cloned || !self.succession.explains_a_clone());
         conditions.extend(self.store.is_failing().then_some(Condition::DiskFailing));
-        conditions.extend(self.mirrors.has_unread_heads().then_some(Condition::UnreadHeads));
-        let seen = self.mirrors.seen();
-        conditions.extend(seen.has_lost(|lost| lost.refuses).then_some(Condition::LedgerWentBack));
-        conditions.extend(seen.has_lost(|lost| !lost.refuses).then_some(Condition::KeepsGivenUpWrites));
+        let (seen, may_tell) = (self.mirrors.seen(), self.machine.levels.allow(Level::TEN));
+        conditions.extend((may_tell && seen.whole().is_err()).then_some(Condition::UnreadHeads));
+        conditions.extend(seen.at_least().has_lost(|lost| lost.refuses).then_some(Condition::LedgerWentBack));
+        conditions
+            .extend(seen.at_least().has_lost(|lost| !lost.refuses).then_some(Condition::KeepsGivenUpWrites));
         conditions
     }
 

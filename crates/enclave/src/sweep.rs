@@ -47,7 +47,7 @@ impl Enclave {
         }
         let store = env.store.files();
         let Ok(mut names) = env.machine.blocking(move || store.tenants()).await else { return all.collect() };
-        names.extend(env.mirrors.seen().names());
+        names.extend(env.mirrors.seen().at_least().names());
         if names.is_empty() {
             return all.collect();
         }

@@ -74,7 +74,7 @@ impl Host {
         registry: &mut Registry,
     ) -> Arc<Self> {
         let host = Arc::new(Self {
-            heads: HeadsFile::new(log.store().clone(), keys.clone()),
+            heads: HeadsFile::new(log.store().clone(), keys.clone(), Some(ledger.clone())),
             machine,
             me,
             ledger,
@@ -95,7 +95,6 @@ impl Host {
             keys,
             stopped: CancellationToken::new(),
         });
-        host.heads.keep_memos_of(&host.ledger);
         let shared = host.clone();
         host.spawn(async move { shared.directory.follow(&shared.ledger).await });
         host
@@ -116,7 +115,7 @@ impl Host {
     /// A ledger that has gone back may have lost the fence with this host's box, which is then among the heads that it has seen.
     pub fn key_of(&self, head: &Head) -> Result<TenantKey, keelbox_seal::Error> {
         self.keys.key_of(head).or_else(|_| {
-            let seen = self.heads.seen.of_tenant(&head.descriptor().name, head.tenant());
+            let seen = self.heads.seen.at_least().of_tenant(&head.descriptor().name, head.tenant());
             seen.iter().for_each(|it| drop(self.keys.key_of(it.head())));
             self.keys.key_of(head)
         })
@@ -125,7 +124,7 @@ impl Host {
     /// All the keys that this host has of `head`'s tenant, with those of later heads and of other branches that it has seen.
     pub fn keys_for_reading(&self, head: &Head) -> Result<TenantKey, keelbox_seal::Error> {
         let (name, has_key) = (&head.descriptor().name, self.keys.key_of(head).is_ok());
-        let seen = self.heads.seen.of_tenant(name, head.tenant());
+        let seen = self.heads.seen.at_least().of_tenant(name, head.tenant());
         let telling =
             seen.iter().map(Lineage::head).filter(|it| !has_key || it.descriptor().later_key().is_some());
         telling.for_each(|it| drop(self.keys.keys_for_reading(it)));

@@ -37,7 +37,7 @@ use prometheus_client::registry::Registry;
 /// Public only so that it can be fuzzed.
 #[doc(hidden)]
 pub use seen::HeadsFile;
-pub use seen::{Lost, Reading, Rests, Seen, saved_heads};
+pub use seen::{Earlier, Known, Lost, Reading, Rests, Seen, Showings, Unread, saved_heads};
 use serde::Serialize;
 pub use ship::{Progress, Shipper};
 
@@ -96,12 +96,9 @@ impl Mirrors {
     /// Reads the heads that earlier processes have seen, and keeps them saved and checked from then on. Call it before any head is acted on.
     pub async fn load_seen(&self) {
         let heads = self.host.heads.clone();
-        if let Err(error) = self.host.machine.blocking(move || heads.load()).await {
-            tracing::warn!(%error, "cannot read the heads that were seen");
-        }
+        self.host.machine.blocking(move || heads.load()).await;
         self.host.spawn(self.host.heads.clone().keep_written());
         self.host.spawn(self.host.heads.clone().keep_synced());
-        self.host.spawn(self.host.clone().keep_hosts_saved());
         self.host.spawn(self.host.clone().watch_for_rewinds());
     }
 
@@ -141,7 +138,7 @@ impl Mirrors {
         self.host.descent(end, published, &[]).await.lacks
     }
 
-    /// Checks every head that was seen against the ledger, which brings [`Seen::lost`] up to date.
+    /// Checks every head that was seen against the ledger, which brings [`Known::lost`] up to date.
     pub async fn check_heads(&self) {
         futures::future::join_all((0..self.host.ledger.groups()).map(|group| self.host.check_group(group)))
             .await;

@@ -50,10 +50,8 @@ pub(crate) fn check(machine: Machine, dir: &Path, label: &Label, keys: &Keyring)
         has_log = true;
         sort(tenant, keys.unseal_key(tenant, sealed).is_ok());
     });
-    for (lineage, _) in keelbox_mirror::saved_heads(&store).unwrap_or_default() {
-        if lineage.head().verify().is_ok() {
-            sort(lineage.head().tenant(), keys.is_of_fleet(lineage.head()));
-        }
+    for head in keelbox_mirror::saved_heads(&store).iter().filter(|it| it.verify().is_ok()) {
+        sort(head.tenant(), keys.is_of_fleet(head));
     }
     // Copies that no head explains may be this host's, on a disk that another fleet has once run on.
     let mut copies = names.iter().flatten().flat_map(|name| store.ids(name).unwrap_or_default());

@@ -65,6 +65,24 @@ fn a_builder_that_never_returns_leaves_no_file_on_its_mirror() {
     play(|fleet, builder, _| fleet.destroy(builder));
 }
 
+/// B3037. Only the heads could show that the ledger has lost the clone's creation.
+#[test]
+fn a_mirror_keeps_a_builds_files_while_it_cannot_read_its_heads() {
+    play(|fleet, builder, mirror| {
+        let (disk, before) = (fleet.world.disk(mirror).clone(), files(fleet, mirror));
+        fleet.destroy(builder);
+        fleet.world.kill(mirror);
+        disk.spoil(Path::new("/disk/heads"), 0..1).unwrap();
+        fleet.restart(mirror);
+        fleet.run_for(40_000);
+        let after = files(fleet, mirror);
+        assert!(before.iter().filter(|it| it.ends_with(".seg")).all(|it| after.contains(it)), "{after:?}");
+        fleet.world.kill(mirror);
+        disk.machine().disk.remove(Path::new("/disk/heads.unread")).unwrap();
+        fleet.restart(mirror);
+    });
+}
+
 #[test]
 fn a_builder_that_is_killed_twice_leaves_no_file_on_a_mirror_that_returns_later() {
     play(|fleet, builder, mirror| {

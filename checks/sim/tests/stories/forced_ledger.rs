@@ -17,25 +17,25 @@ use crate::{
 };
 
 /// No checkpoint or cleaning comes between the commits.
-fn quiet() -> Shape {
+pub fn quiet() -> Shape {
     let mut shape = Shape { region: Default::default(), ..mirrored() };
     shape.limits.idle = Duration::from_secs(600);
     shape
 }
 
 /// What the one replica that is left will have, and what the hosts will remember.
-struct Past {
-    ledger: Snapshot,
+pub struct Past {
+    pub ledger: Snapshot,
     hosts: Vec<Snapshot>,
 }
 
-fn settle(fleet: &mut Fleet) -> Past {
+pub fn settle(fleet: &mut Fleet) -> Past {
     fleet.run_for(SAVED + 3000);
     let hosts = fleet.hosts.iter().map(|&host| fleet.world.disk(host).snapshot()).collect();
     Past { ledger: copy_ledger(fleet).remove(0), hosts }
 }
 
-fn lose_the_ledger(fleet: &mut Fleet, left: &Snapshot) {
+pub fn lose_the_ledger(fleet: &mut Fleet, left: &Snapshot) {
     fleet.exposed.extend(fleet.names.clone());
     for (member, replica) in fleet.replicas.clone().into_iter().enumerate() {
         fleet.world.kill(replica);

@@ -31,6 +31,7 @@ mod rewound_ledger;
 mod runbook;
 mod scrub;
 mod upgrades;
+mod voids;
 
 use keelbox_enclave::Error;
 use keelbox_sim::{Fleet, Request, Shape, world::Site};

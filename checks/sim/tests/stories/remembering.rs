@@ -3,11 +3,12 @@
 use std::path::Path;
 
 use keelbox_chain::Head;
-use keelbox_sim::{Fleet, Request, world::Site};
+use keelbox_machine::{Open, memory::Loss};
+use keelbox_sim::{Fleet, Request, Shape, world::Site};
 
 use crate::{
     insist, one_host, play,
-    rewound_ledger::{SAVED, mirrored},
+    rewound_ledger::{SAVED, copy_ledger, forcings, mirrored, put_back},
 };
 
 /// One of the simulated disk's jobs in 200 is slow, so a head may be late once in so many tries.
@@ -60,10 +61,57 @@ fn a_mirror_that_hangs_does_not_keep_heads_from_the_other() {
         for _ in 0..TRIES {
             let (head, name) = (write_twice(fleet, host), fleet.names[0].clone());
             fleet.run_for(120);
-            let seen =
-                fleet.in_enclave(healthy, async move |enclave| enclave.env().mirrors.seen().named(&name));
+            let seen = fleet.in_enclave(healthy, async move |enclave| {
+                enclave.env().mirrors.seen().at_least().named(&name)
+            });
             assert_eq!(fleet.wait(seen).flatten().unwrap()[0].has(&head.last), Some(true));
         }
         fleet.world.resume(hung, true);
+    });
+}
+
+/// B3035
+#[test]
+fn an_idle_host_remembers_how_far_the_ledger_has_got() {
+    for survivor in 0..2 {
+        play(Shape { hosts: 2, copies: 1, tenants: 1, ..Shape::default() }, |fleet, _| {
+            fleet.run_for(30_000);
+            let old = copy_ledger(fleet);
+            fleet.run_for(SAVED);
+            fleet.hosts.clone().into_iter().for_each(|host| fleet.world.cut_power(host, Loss::All));
+            put_back(fleet, &old);
+            fleet.restart(fleet.hosts[survivor]);
+            fleet.run_for(SAVED);
+            assert_eq!(forcings(fleet), 1);
+            fleet.start_all();
+        });
+    }
+}
+
+/// B3036
+#[test]
+fn a_host_whose_disk_is_mended_gives_the_landmarks_that_it_could_not_read() {
+    play(one_host(), |fleet, host| {
+        fleet.run_for(30_000);
+        let (old, disk, mut bytes) = (copy_ledger(fleet), fleet.world.disk(host).clone(), Vec::new());
+        let (heads, aside) = (Path::new("/disk/heads"), Path::new("/disk/heads.unread"));
+        fleet.run_for(SAVED);
+        fleet.drain(host);
+        assert!(fleet.run_until(|fleet| !fleet.world.is_up(host)));
+        disk.tamper(heads, |it| bytes = it.clone()).unwrap();
+        disk.spoil(heads, 0..1).unwrap();
+        put_back(fleet, &old);
+        fleet.restart(host);
+        fleet.run_for(SAVED);
+        assert_eq!(forcings(fleet), 0);
+
+        fleet.world.kill(host);
+        let disk = disk.machine().disk;
+        let mended = disk.open(aside, Open::Existing).unwrap();
+        mended.truncate(0).and_then(|()| mended.write_at(&bytes, 0)).and_then(|()| mended.sync()).unwrap();
+        fleet.restart(host);
+        fleet.run_for(SAVED);
+        assert_eq!(forcings(fleet), 1);
+        assert!(disk.size(aside).is_err());
     });
 }

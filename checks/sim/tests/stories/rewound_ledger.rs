@@ -451,6 +451,12 @@ fn no_forged_or_replayed_head_moves_another_host() {
         assert!(!has_noticed(fleet, liar));
 
         assert_refused_on(fleet, &old, 0);
+        // Damage would look the same, so the host is waited for until it gives that file up.
+        assert_eq!(reinstate(fleet), Err(Obstacle::Forgetful(vec![fleet.host_name(liar)])));
+        fleet.world.kill(liar);
+        fleet.world.disk(liar).rewind(&Snapshot::default(), Path::new("/disk/heads.unread"));
+        fleet.restart(liar);
+        fleet.run_for(SAVED);
         reinstate(fleet).unwrap();
         assert_served(fleet);
         fleet.world.kill(liar);

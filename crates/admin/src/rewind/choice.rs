@@ -222,10 +222,7 @@ impl Dispute {
         unheard.retain(|host| answers.iter().all(|(answered, _)| answered != host));
         self.silent.extend(unheard);
         self.unread.extend(answers.iter().filter(|(_, it)| it.is_unread()).map(|(host, _)| host.clone()));
-        for newest in answers.iter().filter_map(|(_, beyond)| beyond.newest) {
-            self.is_ahead = true;
-            self.next_rank.1 = self.next_rank.1.max(newest.segment.generation + 1);
-        }
+        self.note_commits(&answers);
         let others = || self.heads().filter(|it| it.head() != head);
         let mut tails = Tail::all(head, &answers, others());
         if Tail::leave_a_commit_out(head, &answers, others()) {
@@ -236,6 +233,13 @@ impl Dispute {
             tails.extend(Tail::earlier(head, &answers));
         }
         self.tails.extend(tails);
+    }
+
+    pub(super) fn note_commits(&mut self, answers: &[(HostName, Beyond)]) {
+        for newest in answers.iter().filter_map(|(_, beyond)| beyond.newest) {
+            self.is_ahead = true;
+            self.next_rank.1 = self.next_rank.1.max(newest.segment.generation + 1);
+        }
     }
 
     /// The hosts that may have more than they have told.

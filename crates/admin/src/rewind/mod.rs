@@ -7,6 +7,7 @@ mod choice;
 mod lasting;
 mod roll;
 mod tails;
+mod voids;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -176,12 +177,7 @@ impl Admin {
                 let strangers =
                     holders.iter().filter(|it| head.descriptor().holders().all(|own| *own != it.host));
                 join_all(Vec::from_iter(strangers.map(|place| self.see_to_key(place, &head)))).await;
-                let answers = self.ask_all(holders, Order::Beyond(head.clone()), ORDER).await;
-                let beyond = |(place, outcome): (&Place, _)| match outcome {
-                    Outcome::Beyond(beyond) => Some((place.host.clone(), beyond)),
-                    _ => None,
-                };
-                dispute.hear(&head, answers.into_iter().filter_map(beyond).collect());
+                self.hear_beyond(&mut dispute, &head, &holders).await;
             }
             // A tenant that has passed its check meanwhile has new commits, which are nothing to choose among.
             let has_booted =

@@ -104,6 +104,8 @@ pub enum Order {
     Borrow(Head, Option<KeyBox>),
     /// Level 10. `ReinstateWithout`, under a new key.
     ReinstateRekeyed(Box<Reinstatement>, Withdrawals),
+    /// Level 10, in place of `Beyond`. It also leaves out these commits, which other holders know to be void.
+    BeyondWithout(Head, Vec<keelbox_chain::Digest>),
 }
 
 /// An operator's choice. It holds all that the fence needs, so any enclave can carry it out, whatever that remembers.
@@ -176,10 +178,12 @@ pub enum Outcome {
     /// Level 8. The host's own comes first.
     Vouchers(HostReport, Vec<Voucher>),
     Copies(keelbox_seal::Edition, usize),
-    /// Level 9. In place of `Lost`, from a host that may have seen more heads than it can read.
+    /// Level 10. In place of `Lost`, from a host that may have seen more heads than it can read.
     LostAtLeast(Vec<Lost>),
     /// Level 10.
     Lent(KeyBox),
+    /// Level 10. With the voids that this host has recorded.
+    BeyondAndVoids(Beyond, Vec<keelbox_chain::Digest>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

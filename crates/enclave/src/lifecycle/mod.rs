@@ -386,7 +386,7 @@ impl Lifecycle {
 
     /// Fails if `head` lacks one that is known to have been published. Only a fresh read tells a stale head from an old ledger.
     async fn require_unrewound(&self, head: &Head) -> Result<(), BootError> {
-        if !self.env.mirrors.seen().beyond(head).is_empty() {
+        if !self.env.mirrors.seen().at_least().beyond(head).is_empty() {
             let fresh = self.head(None).await.map_err(BootError::Failed)?;
             if fresh != *head {
                 return Err(BootError::Overtaken(fresh));

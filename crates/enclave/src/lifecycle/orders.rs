@@ -145,7 +145,7 @@ impl Lifecycle {
 
     /// The tenants of this name that are refused because the ledger has gone back.
     fn disputed(&self) -> Vec<TenantId> {
-        let lost = self.env.mirrors.seen().lost_named(&self.entry.name);
+        let lost = self.env.mirrors.seen().at_least().lost_named(&self.entry.name);
         lost.iter().filter(|lost| lost.refuses).map(|lost| lost.head.tenant()).collect()
     }
 

@@ -47,12 +47,12 @@ pub(super) async fn sound(env: Arc<Env>, raised: Arc<Notify>) {
 
 async fn repeat_while_disputed(env: &Env) {
     let (seen, links) = (env.mirrors.seen(), rpc::Clients::<Alarm, ()>::new(&env.node, SERVICE));
-    while seen.has_lost(|lost| lost.refuses) {
+    while seen.at_least().has_lost(|lost| lost.refuses) {
         let mut hosts = env.ledger.hosts().await;
         hosts.retain(|info| info.owner.host != env.me.host && !info.revoked);
         env.found_missing().iter().for_each(|it| env.roll_calls.wake(env.ledger.group_of(&it.name)));
         let mut heads = BTreeMap::<HostName, Vec<Head>>::new();
-        for lost in seen.lost().into_iter().filter(|lost| lost.refuses) {
+        for lost in seen.at_least().lost().into_iter().filter(|lost| lost.refuses) {
             for host in lost.in_ledger.iter().flat_map(|head| head.descriptor().holders()) {
                 heads.entry(host.clone()).or_default().push(lost.head.clone());
             }
@@ -69,8 +69,9 @@ async fn repeat_while_disputed(env: &Env) {
 impl Env {
     fn hear(&self, Alarm { heads, .. }: Alarm) {
         let seen = self.mirrors.seen();
-        let is_news =
-            |head: &&Head| !seen.lost_named(&head.descriptor().name).iter().any(|it| it.head == **head);
+        let is_news = |head: &&Head| {
+            !seen.at_least().lost_named(&head.descriptor().name).iter().any(|it| it.head == **head)
+        };
         heads.iter().filter(is_news).for_each(|head| seen.note_doubt(head));
     }
 }

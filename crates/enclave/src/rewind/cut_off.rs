@@ -243,7 +243,11 @@ impl Env {
     }
 
     fn known_lineage(&self, mut lineage: Lineage) -> Lineage {
-        let known = self.mirrors.seen().of_tenant(&lineage.head().descriptor().name, lineage.head().tenant());
+        let known = self
+            .mirrors
+            .seen()
+            .at_least()
+            .of_tenant(&lineage.head().descriptor().name, lineage.head().tenant());
         known.iter().for_each(|branch| lineage.learn_from(branch));
         lineage
     }

@@ -19,7 +19,7 @@ use keelbox_region::{Beyond, Folder};
 use keelbox_seal::{Boxes, Peer, Role};
 use keelbox_wire::{Node, Services, rpc};
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::sync::Semaphore;
 
 use super::{
     LEDGER_WENT_BACK, cannot_recall,
@@ -41,12 +41,10 @@ pub const AWAITS_HOLDERS: &str = "the ledger may have lost records, so every hos
 pub(crate) struct Checks {
     links: rpc::Clients<Head, Result<Beyond, Error>>,
     pub(super) stamp_links: rpc::Clients<Head, Result<Option<Stamps>, Error>>,
-    pub(super) void_links: rpc::Clients<(TenantName, Vec<Digest>), bool>,
+    pub(super) void_links: rpc::Clients<(TenantName, Vec<Digest>), voids::Receipt>,
     looks: Semaphore,
     /// The generations that the ledger has turned a fence after away. Another try would cost it a close for nothing.
     failed: Mutex<BTreeMap<TenantId, (Generation, ForceId)>>,
-    /// When an operator was last shown each tenant's commits, which a reinstatement may then keep.
-    pub(super) shown: Mutex<BTreeMap<TenantId, Instant>>,
 }
 
 impl Checks {
@@ -58,7 +56,6 @@ impl Checks {
             void_links: rpc::Clients::new(node, voids::SERVICE),
             looks,
             failed: Mutex::default(),
-            shown: Mutex::default(),
         }
     }
 }
@@ -131,7 +128,7 @@ impl Env {
             tokio::join!(self.hear_holders(head, head.descriptor().holders()), self.mirrors.canvass(head));
         let lineages = seen.iter().flat_map(|(_, answer)| answer.iter().flat_map(|it| &it.0));
         lineages.for_each(|lineage| self.mirrors.seen().note(lineage.head()));
-        if !self.mirrors.seen().beyond(head).is_empty() {
+        if !self.mirrors.seen().at_least().beyond(head).is_empty() {
             self.read_head(&head.descriptor().name).await?;
         }
         let unless_unread = |it: Beyond| if it.is_unread() { Err(stamps::unread()) } else { Ok(it) };
@@ -145,7 +142,7 @@ impl Env {
             Vec::from_iter(seen.iter().filter(|(_, it)| it.is_none()).map(|(host, _)| host.as_str()));
         let silent = (!silent.is_empty()).then(|| format!("there is no answer from {}", silent.join(", ")));
         let partial = seen.iter().filter(|(_, it)| matches!(it, Some((_, true)))).map(|(host, _)| host);
-        let partial = partial.chain(self.mirrors.has_unread_heads().then_some(&self.me.host));
+        let partial = partial.chain(self.mirrors.seen().whole().is_err().then_some(&self.me.host));
         let evidence = Evidence {
             loss: ahead.map_or(Loss::None, |_| Loss::OneLine),
             unheard: failed.chain(silent).chain(partial.map(cannot_recall)).collect(),
@@ -189,10 +186,12 @@ impl Env {
         Ok(self.store.folder(name, head.tenant(), &self.mirrors.keys_for_reading(head).map_err(unsealable)?))
     }
 
-    /// [`look_beyond`](Self::look_beyond), once the other holders have given what those commits lack here.
-    pub async fn heal_and_look_beyond(&self, head: Head) -> Result<Beyond, Error> {
-        self.checks.shown.lock().insert(head.tenant(), Instant::now());
-        let (mut beyond, mut asked) = (self.look_beyond(head.clone()).await?, Vec::new());
+    /// [`look_beyond`](Self::look_beyond) for an operator, once the other holders have given what those commits lack here. It
+    /// leaves out these `voids` too.
+    pub async fn show_beyond(&self, head: Head, voids: &[Digest]) -> Result<Beyond, Error> {
+        let head = checked(head)?;
+        self.note_shown(&head).await;
+        let (mut beyond, mut asked) = (self.look_without(head.clone(), voids).await?, Vec::new());
         for _ in 0..MAX_HEALING_ROUNDS {
             let (folder, base) = (self.folder_of(&head)?, head.clone());
             let files = folder.files();
@@ -202,14 +201,17 @@ impl Env {
             {
                 break;
             }
-            (beyond, asked) = (self.look_beyond(head.clone()).await?, wants);
+            (beyond, asked) = (self.look_without(head.clone(), voids).await?, wants);
         }
         Ok(beyond)
     }
 
     /// What this host has beyond `head`, in its folder or in the log of any process on its disk.
     pub async fn look_beyond(&self, head: Head) -> Result<Beyond, Error> {
-        let head = checked(head)?;
+        self.look_without(checked(head)?, &[]).await
+    }
+
+    async fn look_without(&self, head: Head, known_voids: &[Digest]) -> Result<Beyond, Error> {
         let folder = self.folder_of(&head)?;
         // An owner that has outlasted the ledger must not acknowledge a commit that comes after this look.
         self.mirrors.end_claim(head.tenant(), "the ledger may have lost anchors");
@@ -217,9 +219,12 @@ impl Env {
         if !self.log.replay().await {
             return Err(Error::try_again("the host's log cannot be read"));
         }
-        let beyond = self.read_beyond(folder.clone(), head.clone(), Vec::new()).await?;
+        let beyond = self.read_beyond(folder.clone(), head.clone(), known_voids.to_vec()).await?;
         let voids = if beyond.newest.is_some() { self.mirrors.voids(&head).await } else { Vec::new() };
-        if voids.is_empty() { Ok(beyond) } else { self.read_beyond(folder, head, voids).await }
+        match voids.iter().all(|it| known_voids.contains(it)) {
+            true => Ok(beyond),
+            false => self.read_beyond(folder, head, [&voids, known_voids].concat()).await,
+        }
     }
 
     async fn read_beyond(&self, folder: Folder, head: Head, voids: Vec<Digest>) -> Result<Beyond, Error> {

@@ -105,9 +105,9 @@ impl Env {
         let seen = self.mirrors.seen();
         let Some(names) = names else {
             self.mirrors.check_heads().await;
-            return seen.lost();
+            return seen.at_least().lost();
         };
-        let known = names.iter().filter(|name| seen.knows(name));
+        let known = names.iter().filter(|name| seen.at_least().knows(name));
         let readings = join_all(known.map(|name| self.mirrors.read_head(name))).await;
         readings.into_iter().flat_map(|it| it.lost).collect()
     }
@@ -116,8 +116,8 @@ impl Env {
 /// What to tell an operator of a host that has an unread file of heads.
 pub fn cannot_recall(host: &HostName) -> String {
     format!(
-        "{host} cannot read the heads that it has seen: restart it once its disk is mended, or without its file \
-         `heads.unread` (or else `heads`) to give them up"
+        "{host} cannot read the heads that it has seen: restart it once its disk is mended, or without its files \
+         `heads.unread*` (or else `heads`) to give them up"
     )
 }
 

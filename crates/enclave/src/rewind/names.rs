@@ -146,7 +146,7 @@ impl Env {
         let is_due = is_whole && unheard.contains(me)
             || own != kept.into_iter().map(|(_, name, id)| (name, id)).collect();
         // An inventory would say that it keeps nothing else.
-        if is_due && !self.mirrors.has_unread_heads() {
+        if is_due && self.mirrors.seen().whole().is_ok() {
             self.mirrors.check_group(group).await;
             let ((kept, is_whole), others) =
                 (self.kept_of(group), self.mirrors.other_hosts().into_keys().collect());
@@ -171,7 +171,7 @@ impl Env {
 
     /// Fails if a name that is about to be given to a new tenant may be a lost tenant's.
     pub async fn require_not_lost(&self, name: &TenantName) -> Result<(), Error> {
-        if self.mirrors.seen().knows(name) {
+        if self.mirrors.seen().at_least().knows(name) {
             self.read_head(name).await?;
         }
         self.require_no_keeper(name).await
@@ -202,7 +202,7 @@ impl Env {
 
     /// The tenants that this host's own checks have found the ledger not to know.
     pub(super) fn found_missing(&self) -> Vec<Sighting> {
-        let lost = self.mirrors.seen().lost();
+        let lost = self.mirrors.seen().at_least().lost();
         lost.iter()
             .filter(|it| it.refuses && it.in_ledger.is_none())
             .map(|it| self.sighting(&it.head))
@@ -211,7 +211,7 @@ impl Env {
 
     /// The living tenants of these names that this host has seen. It needs no ledger.
     pub fn sightings(&self, names: &[TenantName]) -> Vec<Sighting> {
-        let seen = names.iter().flat_map(|name| self.mirrors.seen().named(name));
+        let seen = names.iter().flat_map(|name| self.mirrors.seen().at_least().named(name));
         seen.filter(|it| !it.head().is_deleted()).map(|it| self.sighting(it.head())).collect()
     }
 }

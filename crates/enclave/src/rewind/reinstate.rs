@@ -129,6 +129,9 @@ impl Env {
         if in_ledger == Some(head) && self.ledger.confirm(group, head.tenant(), head.generation()).await {
             return Err(Error::Refused(format!("the ledger has lost no anchor of that head of {name}")));
         }
+        if self.mirrors.voids(head).await.contains(&version.digest) {
+            return Err(Error::try_again(format!("version {} of {name} has failed", version.number)));
+        }
         let answers = self.hear_holders(head, descriptor.holders()).await;
         let answers = Vec::from_iter(answers.into_iter().filter_map(|(_, beyond)| beyond.ok()));
         let lines = || answers.iter().flat_map(|beyond| &beyond.lines);

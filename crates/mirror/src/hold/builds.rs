@@ -48,9 +48,9 @@ impl Leftovers {
             && self.host.ledger.silence(FIRST_GROUP, &[builder]).await.iter().any(|it| *it >= STALE)
     }
 
-    /// Whether this host has seen a head of the tenant, or may have anything that one of its generations wrote.
+    /// Whether this host may have seen a head of the tenant, or may have anything that one of its generations wrote.
     async fn has_lived(&self, name: &TenantName, tenant: TenantId) -> Result<bool, Error> {
-        let is_seen = || !self.host.heads.seen.of_tenant(name, tenant).is_empty();
+        let is_seen = || !self.host.heads.seen.whole().is_ok_and(|it| it.of_tenant(name, tenant).is_empty());
         if is_seen() || self.host.log.has_unread() {
             return Ok(true);
         }

@@ -109,7 +109,8 @@ impl Leftovers {
     /// One tenant's leftover. A lost head counts as one, even if it needs no files of its own.
     pub async fn of(&self, tenant: TenantId) -> Option<Leftover> {
         let kept = self.kept().into_iter().find(|kept| kept.tenant == tenant);
-        let Some(lost) = self.host.heads.seen.lost().into_iter().find(|lost| lost.head.tenant() == tenant)
+        let Some(lost) =
+            self.host.heads.seen.at_least().lost().into_iter().find(|lost| lost.head.tenant() == tenant)
         else {
             return kept;
         };
@@ -170,7 +171,8 @@ impl Leftovers {
                 continue;
             };
             // A head may only have come after the read, and a segment may only be waiting for its examination.
-            let is_fear = reason == Reason::LostHead && self.host.heads.seen.lost_named(&name).is_empty();
+            let is_fear =
+                reason == Reason::LostHead && self.host.heads.seen.at_least().lost_named(&name).is_empty();
             feared_since =
                 (is_fear && !awaits_examination).then(|| feared_since.unwrap_or_else(Instant::now));
             let is_lasting = |since: Instant| since.elapsed() >= REPORTED_AFTER;
@@ -319,9 +321,12 @@ impl Leftovers {
         let find = move || {
             // What the log has yet to give may continue any segment, or rest on a restore's.
             let continued = if host.log.has_unread() { folder.segments()? } else { Vec::new() };
-            std::io::Result::Ok((host.find_unexamined(&folder)?, continued))
+            // Only its fence shows that a restore has taken effect.
+            let restored = if host.heads.seen.whole().is_err() { folder.segments()? } else { Vec::new() };
+            std::io::Result::Ok((host.find_unexamined(&folder)?, continued, restored))
         };
-        let (mut segments, continued) = self.host.machine.blocking(find).await?;
+        let (mut segments, continued, restored) = self.host.machine.blocking(find).await?;
+        segments.extend(copy.unfenced(restored));
         let unfenced = copy.unfenced(continued.iter().copied());
         segments.extend(continued.into_iter().filter(|it| !unfenced.contains(it)));
         let given_up = case.discarded.lock().clone().unwrap_or_default().1;

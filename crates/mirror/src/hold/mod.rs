@@ -64,10 +64,10 @@ impl Holder {
     fn learn_quietly(&self, head: &Head) -> Option<Arc<Copy>> {
         self.host.directory.hint(&head.descriptor().owner);
         let seen = &self.host.heads.seen;
-        if self.host.keeps(head) || seen.knows(&head.descriptor().name) {
+        if self.host.keeps(head) || seen.at_least().knows(&head.descriptor().name) {
             seen.note_read(head);
         }
-        if seen.disputes_fence(head) {
+        if seen.at_least().disputes_fence(head) {
             return self.copy(head.tenant());
         }
         let mut copies = self.copies.lock();

@@ -30,7 +30,12 @@ impl Leftovers {
     async fn heads_beyond(self: &Arc<Self>, head: &Head) -> Vec<Head> {
         let others = head.descriptor().holders().filter(|holder| **holder != self.host.me.host);
         let shown = join_all(others.map(|holder| self.shipping.heads_beyond(holder, head))).await;
-        shown.into_iter().flatten().flatten().chain(self.host.heads.seen.beyond_in_any_era(head)).collect()
+        shown
+            .into_iter()
+            .flatten()
+            .flatten()
+            .chain(self.host.heads.seen.at_least().beyond_in_any_era(head))
+            .collect()
     }
 
     /// The last generation whose segments a lost head may need. Later anchors of `head`'s own generation need no stray.
@@ -41,7 +46,7 @@ impl Leftovers {
 
     /// Proves that nobody needs this host's copy, which `head` does not name. `head` has just been read.
     pub(super) async fn prove_needless(self: &Arc<Self>, head: &Head) -> Result<(), Reason> {
-        if !self.host.heads.seen.beyond_in_any_era(head).is_empty() {
+        if !self.host.heads.seen.at_least().beyond_in_any_era(head).is_empty() {
             return Err(Reason::LostHead);
         }
         if head.is_deleted() || planted::is_on(Bug::UnnamedCopyIsNeedless) {

@@ -86,7 +86,11 @@ impl Holder {
             Request::IsWhole(..) => Response::Absent,
             Request::Unseed { head, mut segments } => {
                 // A draft speaks for nothing once another creation of its tenant has been published.
-                let seen = self.host.heads.seen.of_tenant(&head.descriptor().name, head.tenant());
+                let known = self.host.heads.seen.at_least();
+                let seen = known.of_tenant(&head.descriptor().name, head.tenant());
+                if head.slot().0 == 0 && self.host.heads.seen.whole().is_err() {
+                    return Response::Failed;
+                }
                 if head.slot().0 == 0 && seen.iter().any(|it| it.has(&head.fence) != Some(true)) {
                     return Response::Synced;
                 }

@@ -104,7 +104,7 @@ impl Seen {
 }
 
 impl Mirrors {
-    /// Checks every head that was seen of a group's tenants, which brings [`Seen::lost`] up to date for those.
+    /// Checks every head that was seen of a group's tenants, which brings [`Known::lost`](super::Known::lost) up to date for those.
     pub async fn check_group(&self, group: usize) {
         self.host.check_group(group).await;
     }
@@ -205,7 +205,7 @@ impl Host {
 
     /// Checks every head that was seen of a group's tenants. One read covers those that the ledger gives this host.
     pub async fn check_group(&self, group: usize) {
-        let (seen, mut names) = (&self.heads.seen, self.heads.seen.names());
+        let (seen, mut names) = (&self.heads.seen, self.heads.seen.at_least().names());
         names.retain(|name| self.ledger.group_of(name) == group);
         if names.is_empty() {
             return;

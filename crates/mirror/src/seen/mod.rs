@@ -9,31 +9,39 @@
 
 mod before_eras;
 mod check;
+mod earlier;
 mod file;
+mod layout;
 mod memo;
 mod others;
 mod rests;
+mod voids;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use keelbox_chain::{Head, Lineage, TenantId, TenantName};
+use keelbox_chain::{Digest, Head, Lineage, TenantId, TenantName};
 use keelbox_machine::planted::{self, Bug};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use self::voids::Voids;
 pub use self::{
     check::{Lost, Reading},
-    file::{HeadsFile, entries as saved_heads},
+    earlier::Earlier,
+    file::{HeadsFile, saved_heads},
     rests::Rests,
+    voids::Showings,
 };
 pub(crate) use self::{memo::Memo, others::Lenders};
 
 /// The end of each branch of one tenant. No one of them is proved to descend from another. A check shares them.
 type Branches = Arc<Vec<Lineage>>;
 
+/// All that a host remembers. Its files may be unread, so whoever asks must choose between [`at_least`](Self::at_least) and
+/// [`whole`](Self::whole).
 #[derive(Default)]
 pub struct Seen {
     table: Mutex<Table>,
@@ -43,8 +51,18 @@ pub struct Seen {
     disputed: Notify,
 }
 
+/// What this process knows of that.
+#[derive(Clone, Copy)]
+pub struct Known<'a>(&'a Mutex<Table>);
+
+/// An earlier process may have seen more, in a file that this one cannot read.
+#[derive(Debug)]
+pub struct Unread;
+
 #[derive(Default)]
 struct Table {
+    earlier: Earlier,
+    voids: Voids,
     names: BTreeMap<TenantName, Named>,
     /// With whether a lineage has more to save than its head.
     unsaved: BTreeMap<(TenantName, TenantId), bool>,
@@ -151,6 +169,16 @@ impl Table {
 }
 
 impl Seen {
+    /// Its answers prove that something was seen, and never that it was not.
+    pub fn at_least(&self) -> Known<'_> {
+        Known(&self.table)
+    }
+
+    /// For whoever acts on the absence of a head.
+    pub fn whole(&self) -> Result<Known<'_>, Unread> {
+        self.table.lock().earlier.is_whole().then(|| self.at_least()).ok_or(Unread)
+    }
+
     /// Notes the fence of a head that the ledger gave.
     pub fn note_read(&self, head: &Head) {
         self.note(&if planted::is_on(Bug::SeenFromHeadRead) { head.clone() } else { head.at_fence() });
@@ -192,60 +220,10 @@ impl Seen {
         std::mem::take(&mut self.table.lock().untold).into_values().collect()
     }
 
-    /// The end of each branch of each tenant that has had this name.
-    pub fn named(&self, name: &TenantName) -> Vec<Lineage> {
-        self.table.lock().names.get(name).into_iter().flat_map(Named::branches).cloned().collect()
-    }
-
-    /// The end of each branch of one of them.
-    pub fn of_tenant(&self, name: &TenantName, tenant: TenantId) -> Vec<Lineage> {
-        self.table.lock().branches(name, tenant).to_vec()
-    }
-
-    /// Whether any tenant has been seen under this name.
-    pub fn knows(&self, name: &TenantName) -> bool {
-        self.table.lock().names.get(name).is_some_and(|named| named.branches().next().is_some())
-    }
-
-    pub fn names(&self) -> Vec<TenantName> {
-        self.table.lock().names.keys().cloned().collect()
-    }
-
-    /// The heads of `head`'s tenant that it is not proved to descend from, whatever their eras.
-    pub(crate) fn beyond_in_any_era(&self, head: &Head) -> Vec<Head> {
-        self.table.lock().beyond(head)
-    }
-
-    /// The heads of `head`'s era or later that it is not proved to descend from. Either it is stale, or the ledger has gone back.
-    pub fn beyond(&self, head: &Head) -> Vec<Head> {
-        let mut beyond = self.beyond_in_any_era(head);
-        beyond.retain(|seen| seen.era() >= head.era());
-        beyond
-    }
-
-    /// Notes the heads that another holder has shown, and returns the ones seen here that are [beyond](Self::beyond) them.
+    /// Notes the heads that another holder has shown, and returns the ones seen here that are [beyond](Known::beyond) them.
     pub(crate) fn compare(&self, heads: &[Head]) -> Vec<Head> {
         heads.iter().for_each(|head| self.note(head));
-        heads.iter().flat_map(|head| self.beyond(head)).collect()
-    }
-
-    /// Whether what `head`'s fence says of the holders cannot be acted on.
-    pub fn disputes_fence(&self, head: &Head) -> bool {
-        self.beyond(head).iter().any(|seen| seen.generation() != head.generation())
-    }
-
-    /// The heads that the ledger lacked when they were last checked.
-    pub fn lost(&self) -> Vec<Lost> {
-        self.table.lock().lost.values().flatten().cloned().collect()
-    }
-
-    pub fn lost_named(&self, name: &TenantName) -> Vec<Lost> {
-        self.table.lock().lost.get(name).cloned().unwrap_or_default()
-    }
-
-    /// Whether any of the [lost](Self::lost) heads is `such`.
-    pub fn has_lost(&self, such: impl Fn(&Lost) -> bool) -> bool {
-        self.table.lock().lost.values().flatten().any(such)
+        heads.iter().flat_map(|head| self.at_least().beyond(head)).collect()
     }
 
     /// Waits for names under which a check has begun to refuse a tenant.
@@ -265,5 +243,62 @@ impl Seen {
         gone.iter().for_each(|lost| table.drop_branch(&lost.head));
         self.changed.notify_one();
         !table.lost.values().flatten().any(|lost| lost.head.tenant() == tenant)
+    }
+}
+
+impl Known<'_> {
+    /// The end of each branch of each tenant that has had this name.
+    pub fn named(&self, name: &TenantName) -> Vec<Lineage> {
+        self.0.lock().names.get(name).into_iter().flat_map(Named::branches).cloned().collect()
+    }
+
+    /// The end of each branch of one of them.
+    pub fn of_tenant(&self, name: &TenantName, tenant: TenantId) -> Vec<Lineage> {
+        self.0.lock().branches(name, tenant).to_vec()
+    }
+
+    /// Whether any tenant has been seen under this name.
+    pub fn knows(&self, name: &TenantName) -> bool {
+        self.0.lock().names.get(name).is_some_and(|named| named.branches().next().is_some())
+    }
+
+    pub fn names(&self) -> Vec<TenantName> {
+        self.0.lock().names.keys().cloned().collect()
+    }
+
+    /// The heads of `head`'s tenant that it is not proved to descend from, whatever their eras.
+    pub(crate) fn beyond_in_any_era(&self, head: &Head) -> Vec<Head> {
+        self.0.lock().beyond(head)
+    }
+
+    /// The heads of `head`'s era or later that it is not proved to descend from. Either it is stale, or the ledger has gone back.
+    pub fn beyond(&self, head: &Head) -> Vec<Head> {
+        let mut beyond = self.beyond_in_any_era(head);
+        beyond.retain(|seen| seen.era() >= head.era());
+        beyond
+    }
+
+    /// Whether what `head`'s fence says of the holders cannot be acted on.
+    pub fn disputes_fence(&self, head: &Head) -> bool {
+        self.beyond(head).iter().any(|seen| seen.generation() != head.generation())
+    }
+
+    /// The heads that the ledger lacked when they were last checked.
+    pub fn lost(&self) -> Vec<Lost> {
+        self.0.lock().lost.values().flatten().cloned().collect()
+    }
+
+    pub fn lost_named(&self, name: &TenantName) -> Vec<Lost> {
+        self.0.lock().lost.get(name).cloned().unwrap_or_default()
+    }
+
+    /// Whether any of the [lost](Self::lost) heads is `such`.
+    pub fn has_lost(&self, such: impl Fn(&Lost) -> bool) -> bool {
+        self.0.lock().lost.values().flatten().any(such)
+    }
+
+    /// The void commits of the tenants that have had this name.
+    pub fn voids(&self, name: &TenantName) -> Vec<Digest> {
+        self.0.lock().voids.of(name)
     }
 }

@@ -50,7 +50,12 @@ impl Mirrors {
     /// They are all those that the ledger lists, or that any of them has ever heard of.
     pub async fn canvass(&self, head: &Head) -> Vec<(HostName, Option<(Vec<Lineage>, bool)>)> {
         let (host, mut answers) = (&self.host, BTreeMap::new());
-        let _ = tokio::time::timeout(DEADLINE, host.ledger.hosts()).await;
+        // A host that has never had the list has nobody else to learn it from.
+        if host.ledger.known_hosts().borrow().is_empty() {
+            host.ledger.hosts().await;
+        } else {
+            let _ = tokio::time::timeout(DEADLINE, host.ledger.hosts()).await;
+        }
         loop {
             let round = host.recollections(|it| !answers.contains_key(it), subject(head)).await;
             if round.is_empty() {
@@ -58,11 +63,6 @@ impl Mirrors {
             }
             answers.extend(round.into_iter().map(|(name, it)| (name, it.map(|it| host.learn(it)))));
         }
-    }
-
-    /// Whether this host may have seen more than it can tell.
-    pub fn has_unread_heads(&self) -> bool {
-        self.host.heads.has_unread()
     }
 
     /// Learns the hosts, milestones and landmarks that `hosts` know of.
@@ -89,13 +89,11 @@ impl Mirrors {
 
 impl Host {
     fn recollection(&self, about: Subject) -> Recollection {
-        let Memo { hosts, milestones, landmarks, .. } = Memo::of(&self.ledger, Default::default());
-        let of_tenant = |(name, tenant)| {
-            let voids = self.heads.voids.lock().get(&name).cloned().unwrap_or_default();
-            (voids, self.heads.seen.of_tenant(&name, tenant))
-        };
+        let Memo { hosts, milestones, landmarks, .. } = Memo::of(&self.ledger);
+        let (is_partial, known) = (self.heads.seen.whole().is_err(), self.heads.seen.at_least());
+        let of_tenant = |(name, tenant)| (known.voids(&name), known.of_tenant(&name, tenant));
         let (voids, lineages) = about.map(of_tenant).unwrap_or_default();
-        Recollection { hosts, milestones, landmarks, voids, lineages, is_partial: self.heads.has_unread() }
+        Recollection { hosts, milestones, landmarks, voids, lineages, is_partial }
     }
 
     async fn ask_to_recollect(&self, host: &HostName, address: &str, about: Subject) -> Option<Recollection> {

@@ -169,6 +169,11 @@ impl Shipper {
         self.0.0.progress.subscribe()
     }
 
+    /// Whether no mirrors but `these` can have the commit of that number, or a later one. If so, no other is ever sent it.
+    pub fn confine(&self, number: u64, these: &[&HostName]) -> bool {
+        self.0.0.confine(number, these)
+    }
+
     /// Ends the generation's claim on the tenant. Commits that were already sent still reach the mirrors.
     pub fn close(&self) {
         self.0.0.close();

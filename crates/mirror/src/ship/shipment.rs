@@ -75,6 +75,7 @@ pub(super) struct State {
     announced: Durable,
     /// The number of the newest commit whose anchor rides.
     last_rider: u64,
+    last_commit: u64,
     /// One for each peer.
     pub mirrors: Vec<Mirror>,
     /// Segments that no host can read, and that are all that a mirror lacks.
@@ -95,7 +96,10 @@ pub(super) struct State {
 
 pub(super) struct Mirror {
     pub attachment: Option<Attachment>,
-    retry_at: Instant,
+    /// `None` once it must be sent nothing more.
+    retry_at: Option<Instant>,
+    /// The newest commit that its attachments so far may have brought it.
+    reached: u64,
     /// This generation's fence has made it a holder, so it probably has nothing.
     is_new: bool,
     /// The last attachment was given up by the mirror, which has been logged.
@@ -211,8 +215,13 @@ impl Shipment {
         let is_new = |peer: &Used| {
             before.as_ref().is_some_and(|it| it.head.descriptor().holders().all(|it| *it != peer.name))
         };
-        let mirror =
-            |peer| Mirror { attachment: None, retry_at: now, is_new: is_new(peer), dismissed: false };
+        let mirror = |peer| Mirror {
+            attachment: None,
+            retry_at: Some(now),
+            reached: 0,
+            is_new: is_new(peer),
+            dismissed: false,
+        };
         let mirrors = peers.iter().map(mirror).collect();
         let writable_until = writable_until.unwrap_or(now + WRITABLE_GRACE);
         let writable = now < writable_until;
@@ -232,6 +241,7 @@ impl Shipment {
                 began: now,
                 announced,
                 last_rider: 0,
+                last_commit: head.version().number,
                 mirrors,
                 unreadable: Vec::new(),
                 open: true,
@@ -286,6 +296,7 @@ impl Shipment {
         let bytes = chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum();
         let state = &mut *self.state.lock();
         state.tally.commit(number, needs, dropped);
+        state.last_commit = number;
         if rides {
             state.last_rider = number;
         }
@@ -360,6 +371,16 @@ impl Shipment {
         self.changed.notify_waiters();
     }
 
+    pub fn confine(&self, number: u64, these: &[&HostName]) -> bool {
+        let state = &mut *self.state.lock();
+        let others =
+            state.mirrors.iter_mut().zip(&self.peers).filter(|(_, peer)| !these.contains(&&peer.name));
+        let others = Vec::from_iter(others.map(|(mirror, _)| mirror));
+        let is_confined = others.iter().all(|it| it.attachment.is_none() && it.reached < number);
+        others.into_iter().filter(|_| is_confined).for_each(|it| it.retry_at = None);
+        is_confined
+    }
+
     /// A write is being held back, so whoever has yet to compare a folder for it should do that first.
     pub fn note_waiting_write(&self) {
         let state = &mut *self.state.lock();
@@ -408,7 +429,8 @@ impl Shipment {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
         self.rouse(state);
         for (mirror, peer) in state.mirrors.iter_mut().zip(&self.peers) {
-            if state.open && mirror.attachment.is_none() && mirror.retry_at <= now && peer.is_connected() {
+            let is_due = mirror.retry_at.is_some_and(|at| at <= now);
+            if state.open && mirror.attachment.is_none() && is_due && peer.is_connected() {
                 let ticket = Ticket(self.host.machine.random());
                 let bulk = peer.attach(ticket, Arc::downgrade(self), self.head.clone(), state.tally.needs());
                 let attach = |bulk| Attachment {
@@ -515,7 +537,7 @@ impl Shipment {
         let state = &mut *self.state.lock();
         let Some((index, _)) = state.find(ticket) else { return };
         self.end_attachment(state, index);
-        state.mirrors[index].retry_at = Instant::now() + retry_after;
+        state.mirrors[index].retry_at = Some(Instant::now() + retry_after);
         self.publish(state, true);
     }
 
@@ -523,6 +545,7 @@ impl Shipment {
         if let Some(attachment) = state.mirrors[index].attachment.take() {
             self.peers[index].detach(attachment.ticket);
             state.tally.forget(index);
+            state.mirrors[index].reached = state.last_commit;
         }
     }
 

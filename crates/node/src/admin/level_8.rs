@@ -81,7 +81,7 @@ pub(super) async fn remove_files(env: &Env, draft: &Head) -> Option<()> {
     env.log.first_replay().await;
     let segments = env.machine.blocking(move || folder.segments()).await.ok()?;
     let has_lived = env.ledger.head_of(&name, tenant).await.is_some()
-        || !env.mirrors.seen().of_tenant(&name, tenant).is_empty()
+        || !env.mirrors.seen().whole().is_ok_and(|it| it.of_tenant(&name, tenant).is_empty())
         || segments.iter().any(|it| !it.is_of_restore());
     if has_lived {
         return None;

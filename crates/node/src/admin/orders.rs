@@ -124,14 +124,26 @@ pub(super) async fn obey(
             move_here(&placer, &name, generation, Some(&order), asked_by).await?
         }
         Order::Recheck(names) => {
-            let outcome = if env.mirrors.has_unread_heads() { Outcome::LostAtLeast } else { Outcome::Lost };
+            let outcome = match env.mirrors.seen().whole() {
+                Ok(_) => Outcome::Lost,
+                Err(_) if env.machine.levels.allow(Level::TEN) => Outcome::LostAtLeast,
+                Err(_) => return Err(Error::TryAgain(keelbox_enclave::cannot_recall(&env.me.host))),
+            };
             return Ok(outcome(env.recheck(names.as_deref()).await));
         }
         Order::Seen(tenants) => {
-            let seen = tenants.iter().flat_map(|(name, tenant)| env.mirrors.seen().of_tenant(name, *tenant));
+            let seen = tenants
+                .iter()
+                .flat_map(|(name, tenant)| env.mirrors.seen().at_least().of_tenant(name, *tenant));
             return Ok(Outcome::Seen(seen.collect()));
         }
-        Order::Beyond(head) => return env.heal_and_look_beyond(head).await.map(Outcome::Beyond),
+        Order::Beyond(head) => return env.show_beyond(head, &[]).await.map(Outcome::Beyond),
+        Order::BeyondWithout(head, voids) => {
+            let name = head.descriptor().name.clone();
+            let beyond = env.show_beyond(head, &voids).await?;
+            // If there may be more, the answer to `Recheck` has said so.
+            return Ok(Outcome::BeyondAndVoids(beyond, env.mirrors.seen().at_least().voids(&name)));
+        }
         Order::Remember(head) => env.remember(&head).await?,
         Order::KnownHosts => {
             return Ok(Outcome::Hosts(Vec::from_iter(env.ledger.known_hosts().borrow().clone())));

@@ -53,7 +53,7 @@ pub(super) fn power_for(order: &Order) -> Power {
         },
         Order::Remember(_) | Order::Borrow(..) => Power::Provision,
         // It ends the owner's attachment, which holds the tenant's writes up.
-        Order::Beyond(_) => Power::Operate,
+        Order::Beyond(_) | Order::BeyondWithout(..) => Power::Operate,
         Order::Secrets(_)
         | Order::Verify(..)
         | Order::MoveHere(..)
@@ -116,6 +116,7 @@ fn tenant_of(order: &Order) -> Option<&TenantName> {
         Order::CredentialSecret(head, _)
         | Order::Verify(head, _)
         | Order::Beyond(head)
+        | Order::BeyondWithout(head, _)
         | Order::Lend(head, _)
         | Order::Remember(head) => head,
         Order::Secrets(heads) => heads.first()?,

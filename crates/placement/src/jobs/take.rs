@@ -39,7 +39,9 @@ impl Placer {
     pub(crate) async fn compare_head(&self, held: &Head, read: Option<Head>) -> Reading {
         let (env, Some(head)) = (&self.env, read) else { return Reading::Unknown };
         // A ledger that has gone back is no reason to remove or take anything, and a fresh read finds that out.
-        if env.mirrors.seen().disputes_fence(&head) && env.head(&head.descriptor().name).await.is_err() {
+        if env.mirrors.seen().at_least().disputes_fence(&head)
+            && env.head(&head.descriptor().name).await.is_err()
+        {
             return Reading::Disputed;
         }
         if head.tenant() != held.tenant() {

@@ -1,0 +1,72 @@
+//! Which of the files of heads that earlier processes have left are still unread. No I/O.
+//!
+//! No unread file is written over or removed: it is set aside under a name of its own. One that was set aside goes only once it
+//! has been read whole, and a fresh file has all that it held.
+
+use std::collections::BTreeMap;
+
+pub(super) const NAME: &str = "heads";
+pub(super) const FRESH_NAME: &str = "heads.new";
+const ASIDE_NAME: &str = "heads.unread";
+
+/// The names for files that are set aside, in the order of their use.
+pub(super) fn aside_names() -> impl Iterator<Item = String> {
+    [ASIDE_NAME.into()].into_iter().chain((2u64..).map(|number| format!("{ASIDE_NAME}.{number}")))
+}
+
+fn is_aside(name: &str) -> bool {
+    let is_number = |rest: &str| rest.strip_prefix('.').is_some_and(|it| it.parse::<u64>().is_ok());
+    name.strip_prefix(ASIDE_NAME).is_some_and(|rest| rest.is_empty() || is_number(rest))
+}
+
+/// At first nothing has been read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Earlier {
+    is_listed: bool,
+    /// With whether each has been read whole, or found missing.
+    files: BTreeMap<String, bool>,
+}
+
+impl Earlier {
+    /// The files to read, oldest first, given the names in the disk's folder if those could be listed.
+    pub fn due(&mut self, listed: Option<Vec<String>>) -> Vec<String> {
+        self.is_listed |= listed.is_some();
+        for name in listed.into_iter().flatten().filter(|it| is_aside(it)) {
+            self.files.entry(name).or_default();
+        }
+        let aside = self.files.keys().filter(|it| is_aside(it)).cloned();
+        aside.chain([NAME.into(), FRESH_NAME.into()]).collect()
+    }
+
+    /// What has been read once is in memory, whatever a later read gives.
+    pub fn note(&mut self, name: &str, is_whole: bool) {
+        *self.files.entry(name.into()).or_default() |= is_whole;
+    }
+
+    /// Whether the file must be set aside before its name is used again.
+    pub fn is_unread(&self, name: &str) -> bool {
+        self.files.get(name) != Some(&true)
+    }
+
+    pub fn note_set_aside(&mut self, name: &str, aside: String) {
+        self.files.extend([(name.into(), true), (aside, false)]);
+    }
+
+    /// The files that were set aside, and may go once a file that is begun after this call has been synced.
+    pub fn regained(&self) -> Vec<String> {
+        let regained = self.files.iter().filter(|(name, is_read)| **is_read && is_aside(name));
+        regained.map(|(name, _)| name.clone()).collect()
+    }
+
+    pub fn note_removed(&mut self, name: &str) {
+        self.files.remove(name);
+    }
+
+    /// Whether this process knows all that its predecessors have saved.
+    pub fn is_whole(&self) -> bool {
+        self.is_listed
+            && !self.is_unread(NAME)
+            && !self.is_unread(FRESH_NAME)
+            && self.files.values().all(|it| *it)
+    }
+}
