@@ -465,3 +465,90 @@ fits(os.pwrite, sparse, bytes(56 << 20), forgotten), os.pwrite(sparse, b'y', 0),
                 run.stdin.write(b"\n")
                 assert not is_filling or read_line(run.stdout) == "\n"
         assert [run.wait(PATIENCE) for run in runs] == [0] * 5
+
+
+@pytest.mark.bug("B3027")
+@pytest.mark.parametrize(("holes", "step"), [(40, 1 << 20), (400, 20_000)])
+def test_fallocate_fills_the_holes_that_the_inode_has_forgotten(
+    runner: Runner, holes: int, step: int
+) -> None:
+    source = f"""
+import os
+image = os.open('image', os.O_CREAT | os.O_RDWR)
+for number in range({holes}):
+    os.pwrite(image, b'x' * 100, number * {step})
+os.posix_fallocate(image, 0, {holes * step})
+space = os.statvfs('.')
+print((space.f_blocks - space.f_bfree) * space.f_frsize)
+"""
+    assert int(runner.output(python(source))) >= holes * step
+    assert runner.finish(["cat", "image"])[1] == (b"x" * 100).ljust(step, b"\0") * holes
+
+
+@pytest.mark.bug("B3028")
+def test_a_time_that_a_killed_fallocate_has_set_is_kept(runner: Runner) -> None:
+    work = """
+import itertools, os, time
+ready, is_ready = os.pipe()
+for number in range(20):
+    workers = []
+    for _ in range(3):
+        if not (worker := os.fork()):
+            file = os.open(str(number), os.O_RDWR | os.O_CREAT)
+            os.write(is_ready, b'x')
+            for turn in itertools.count():
+                os.posix_fallocate(file, turn * 7919 % 99999, 5000)
+        workers.append(worker), os.read(ready, 1)
+    time.sleep(0.03)
+    [os.kill(it, 9) for it in workers], [os.waitpid(it, 0) for it in workers]
+"""
+    show = "import os; print([os.stat(name).st_mtime_ns for name in sorted(os.listdir())])"
+    assert runner.output(python(work + show)) == runner.output(python(show))
+
+
+@pytest.mark.bug("B3057")
+def test_an_overdraft_of_room_that_was_given_stops_no_rewrite(labs: Labs) -> None:
+    lab = labs.start()
+    assert write_while_the_quota_is_lowered(lab, "log", 80, "1MiB") == 0
+    direct(lab).output(python("import os; os.pwrite(os.open('log', os.O_WRONLY), bytes(32 << 20), 0)"))
+
+
+@pytest.mark.bug("B3057")
+def test_volumes_that_fill_the_quota_together_are_all_refused(labs: Labs) -> None:
+    lab = labs.start(rtt="30ms")
+    set_quota(runner := direct(lab), "100MiB")
+    with ExitStack() as stack:
+        command = python(AT_THE_QUOTA + "print(), input(), print(), input(), fill_up()")
+        runs = [stack.enter_context(runner.start(command, f"--volume=v{number}")) for number in range(5)]
+        # In the second turn each has heard of the others.
+        for _ in range(2):
+            assert [read_line(run.stdout) for run in runs] == ["\n"] * 5
+            for run in runs:
+                assert run.stdin is not None
+                run.stdin.write(b"\n")
+        assert [run.wait(PATIENCE) for run in runs] == [0] * 5
+
+
+@pytest.mark.bug("B3058")
+def test_a_program_can_replace_its_lock_file_past_the_quota(runner: Runner) -> None:
+    lock = "os.write(os.open('pid', os.O_CREAT | os.O_EXCL | os.O_RDWR), bytes(100))\n"
+    set_quota(runner, "2MiB")
+    runner.output(python(f"{AT_THE_QUOTA}{lock}fill_up()"))
+    set_quota(runner, "1MiB")
+    # After a kill, and after a clean stop.
+    runner.output(python(f"{AT_THE_QUOTA}os.remove('pid')\n{lock}os.remove('pid')"))
+    files = "print(sum(fits(os.mkdir, str(number)) for number in range(400)))"
+    assert int(runner.output(python(AT_THE_QUOTA + lock + files))) < 400
+
+
+@pytest.mark.bug("B3061")
+def test_rewrites_side_by_side_wait_for_each_other_at_the_quota(runner: Runner) -> None:
+    source = """
+from concurrent.futures import ThreadPoolExecutor
+piece, files = bytes(36 << 20), [os.open(name, os.O_CREAT | os.O_RDWR) for name in 'abc']
+[os.write(file, piece) for file in files], fill_up()
+with ThreadPoolExecutor(3) as pool:
+    print(sum(pool.map(lambda file: fits(os.pwrite, file, piece, 0), files * 2)))
+"""
+    set_quota(runner, "112MiB")
+    assert runner.output(python(AT_THE_QUOTA + source)) == "6\n"

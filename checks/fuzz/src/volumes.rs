@@ -17,6 +17,7 @@ pub fn examples() -> Vec<Vec<u8>> {
         Fetch::Bytes { file: 2, range: 5..1 << 20 },
         Fetch::Usage,
         Fetch::NextData { file: 2, from: 5 },
+        Fetch::Holes { file: 2, range: 5..9 },
     ];
     let others = [
         Request::Open { name: name.clone(), session, replaces: Some(session) },
@@ -59,6 +60,9 @@ pub fn check(body: &[u8]) {
         }
         Request::Open { name, .. } | Request::Resume { name, .. } | Request::Delete { name } => {
             assert!(name.len() <= MAX_NAME_BYTES && name.bytes().all(|byte| byte.is_ascii_graphic()));
+        }
+        Request::Fetch { fetch: Fetch::Holes { range, .. }, .. } => {
+            assert!(range.end - range.start <= MAX_PUNCH_BYTES)
         }
         Request::Fetch { fetch: Fetch::Usage | Fetch::NextData { .. }, .. }
         | Request::Confirm { .. }

@@ -8,10 +8,11 @@ use keelbox_enclave::{Session, Space, Txn, files::FileError};
 use parking_lot::Mutex;
 
 use crate::{
-    changes::{Bound, grant_room},
+    changes::Bound,
     holder::{Holder, SessionId},
     layout::{self, FORMAT, Kind, Volume, VolumeId, key, put},
     protocol::{Failure, MAX_VOLUMES, Reply},
+    room::Allowance,
     transact,
 };
 
@@ -50,8 +51,10 @@ pub fn open(
         }
     };
     put(txn, Space::Holders, &id.0, &holder)?;
-    let reply = Reply::anchored(0, grant_room(txn, id, false)?);
-    Ok((reply, Some(Bound { name: name.into(), id, session, is_onlooker: false, offers_rewrites: false })))
+    let allowance = Allowance::new(false).into();
+    let bound =
+        Bound { name: name.into(), id, session, is_onlooker: false, offers_rewrites: false, allowance };
+    Ok((Reply::anchored(0, bound.grant_room(txn)?), Some(bound)))
 }
 
 pub fn resume(
@@ -61,7 +64,8 @@ pub fn resume(
     is_onlooker: bool,
 ) -> Result<(Reply, Option<Bound>), FileError> {
     let Some(id) = layout::volume(txn, name)? else { return Ok((Reply::Failed(Failure::Deleted), None)) };
-    let bound = Bound { name: name.into(), id, session, is_onlooker, offers_rewrites: false };
+    let allowance = Allowance::new(true).into();
+    let bound = Bound { name: name.into(), id, session, is_onlooker, offers_rewrites: false, allowance };
     Ok((bound.confirm(txn, 0)?, Some(bound)))
 }
 

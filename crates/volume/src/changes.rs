@@ -15,21 +15,13 @@ use keelbox_enclave::{
 
 use crate::{
     holder::{Holder, Mismatch, SessionId},
-    layout::{self, EXTENT_BYTES, Kind, VolumeId, key, put},
+    layout::{self, EXTENT_BYTES, VolumeId, put},
     onlooker,
-    protocol::{
-        AMPLE_BYTES, Change, Edit, Failure, Fetch, Fetched, MAX_FRAME_BYTES, MAX_ROW_BYTES, Reply, Room,
-        Usage, WINDOW_BYTES,
-    },
+    protocol::{Change, Edit, Failure, Fetch, Fetched, MAX_FETCHED_HOLES, MAX_ROW_BYTES, Reply, Room, Usage},
+    room::{Allowance, MAX_GROWTH_BYTES},
     transact,
 };
 
-/// For all of a tenant's volumes together.
-const MAX_OVERDRAFT_BYTES: u64 = 2 * WINDOW_BYTES;
-/// A tenant's rewrites have this much room at the quota, less the overdraft. Most add nothing, so they get it again with each reply.
-const REWRITE_BYTES: u64 = 64 << 20;
-/// More than any one change adds: its frame, and a key for each of its steps.
-const MAX_GROWTH_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
 /// A write this large is encrypted and mirrored ahead of its change, side by side with others.
 const STAGED_BYTES: usize = 256 << 10;
 /// A longer fetch is read after its transaction, side by side with others.
@@ -46,6 +38,7 @@ pub struct Bound {
     pub is_onlooker: bool,
     /// Its client knows [`Reply::NearQuota`].
     pub offers_rewrites: bool,
+    pub allowance: Arc<Allowance>,
 }
 
 /// A change whose large writes are on disk already.
@@ -93,12 +86,14 @@ impl Bound {
         if self.is_onlooker { onlooker::holder(txn, &self.name, self.id) } else { self.id.holder(txn) }
     }
 
+    pub fn grant_room(&self, txn: &mut Txn) -> Result<Room, FileError> {
+        self.allowance.grant(txn, self.id, self.offers_rewrites)
+    }
+
     pub fn confirm(&self, txn: &mut Txn, number: u64) -> Result<Reply, FileError> {
         match self.check(txn, |holder| holder.has(self.session, number))? {
             Ok(_) if self.is_onlooker => Ok(Reply::Anchored { applied: 0, room_bytes: 0 }),
-            Ok((holder, ())) => {
-                Ok(Reply::anchored(holder.applied, grant_room(txn, self.id, self.offers_rewrites)?))
-            }
+            Ok((holder, ())) => Ok(Reply::anchored(holder.applied, self.grant_room(txn)?)),
             Err(reply) => Ok(reply),
         }
     }
@@ -115,12 +110,12 @@ impl Bound {
         put(txn, Space::Holders, &self.id.0, &holder)?;
         let left_garbage = self.write(txn, staged)?;
         if let Some(before) = used_before
-            && !overdraw(txn, before)?
+            && !self.allowance.overdraw(txn, number, before)?
         {
             txn.rollback();
             return Ok((Reply::Failed(Failure::Quota), false));
         }
-        Ok((Reply::anchored(holder.applied, grant_room(txn, self.id, self.offers_rewrites)?), left_garbage))
+        Ok((Reply::anchored(holder.applied, self.grant_room(txn)?), left_garbage))
     }
 
     /// It does not wait at the gate. With one writer, any state that has the session and the change that it
@@ -191,6 +186,10 @@ impl Bound {
             // Inside the transaction, all the extents come from the disk in one job, and not in one each.
             Fetch::Bytes { file, range } => Fetched::Bytes(self.id.file(txn, *file)?.read(range.clone())?),
             Fetch::NextData { file, from } => Fetched::NextData(self.id.file(txn, *file)?.next_data(*from)?),
+            Fetch::Holes { file, range } => {
+                let holes = self.id.file(txn, *file)?.holes(range.clone())?;
+                Fetched::Holes(holes.into_iter().take(MAX_FETCHED_HOLES).collect())
+            }
             Fetch::Usage => {
                 Fetched::Usage(Usage { used_bytes: txn.used_bytes()?, quota_bytes: txn.quota_bytes() })
             }
@@ -216,52 +215,7 @@ pub fn fetched_bytes(fetch: &Fetch) -> usize {
     match fetch {
         Fetch::Rows { .. } => 3 * MAX_ROW_BYTES,
         Fetch::Bytes { range, .. } => (range.end - range.start) as usize + 2 * EXTENT_BYTES,
+        Fetch::Holes { .. } => MAX_FETCHED_HOLES * size_of::<[u64; 2]>(),
         Fetch::Usage | Fetch::NextData { .. } => 0,
     }
-}
-
-/// The room to report. A client has calls accepted only on that word, so any earlier overdraft ends with it.
-pub fn grant_room(txn: &mut Txn, id: VolumeId, offers_rewrites: bool) -> Result<Room, FileError> {
-    let volume = u32::from_be_bytes(id.0);
-    // Half, since a byte takes more than a byte of the disk until it has been folded and cleaned.
-    let disk_bytes = AMPLE_BYTES.min(txn.disk_room_bytes(volume) / 2);
-    let new_bytes = under_quota(txn, disk_bytes)?;
-    if new_bytes > 0 {
-        set_overdraft(txn, 0)?;
-    }
-    let mut rewritten_bytes = new_bytes;
-    if offers_rewrites && new_bytes < REWRITE_BYTES {
-        let left_bytes = REWRITE_BYTES.saturating_sub(layout::counters(txn)?.overdraft_bytes);
-        // Each open volume may use all of its room at once, and together they must stay within the overdraft.
-        let share_bytes = left_bytes / txn.promise_disk_room(volume, 0);
-        rewritten_bytes = share_bytes.min(disk_bytes).max(new_bytes);
-    }
-    txn.promise_disk_room(volume, rewritten_bytes);
-    Ok(Room { new_bytes, rewritten_bytes })
-}
-
-/// As much of `most_bytes` as fits. Exact totals cost lookups, so they are worked out only near the quota.
-fn under_quota(txn: &mut Txn, most_bytes: u64) -> Result<u64, FileError> {
-    if most_bytes == 0 || txn.has_room_for(most_bytes) {
-        return Ok(most_bytes);
-    }
-    Ok(txn.quota_bytes().saturating_sub(txn.used_bytes()?).min(most_bytes))
-}
-
-/// Counts what the transaction has added past the quota, and says whether that is allowed.
-fn overdraw(txn: &mut Txn, used_before: u64) -> Result<bool, FileError> {
-    let (used, quota) = (txn.used_bytes()?, txn.quota_bytes());
-    let owed = layout::counters(txn)?.overdraft_bytes.min(used_before.saturating_sub(quota));
-    let overdraft_bytes = (owed + used).saturating_sub(used_before.max(quota));
-    set_overdraft(txn, overdraft_bytes)?;
-    Ok(overdraft_bytes <= MAX_OVERDRAFT_BYTES)
-}
-
-fn set_overdraft(txn: &mut Txn, overdraft_bytes: u64) -> Result<(), FileError> {
-    let old = layout::counters(txn)?;
-    if overdraft_bytes == old.overdraft_bytes {
-        return Ok(());
-    }
-    txn.waive_quota();
-    put(txn, Space::Volumes, &key(Kind::Counters, &[]), &layout::Counters { overdraft_bytes, ..old })
 }

@@ -136,6 +136,11 @@ impl Inlet {
         self.0.lock().offset
     }
 
+    /// How many of those the other end has yet to read. It does not tell of less than a piece, so that counts as read.
+    pub fn backlog_bytes(&self) -> u64 {
+        Some(self.0.lock().written_bytes).filter(|&bytes| bytes >= PIECE_BYTES).unwrap_or(0) as u64
+    }
+
     /// Says whether the next piece of so many `bytes` may leave this process, which it then counts as having done.
     pub fn let_go(&self, bytes: usize) -> bool {
         let state = &mut *self.0.lock();

@@ -15,6 +15,7 @@ mod onlooker;
 mod pacing;
 mod presence;
 pub mod protocol;
+mod room;
 mod switchboard;
 
 pub use attachment::{Guard, Services};

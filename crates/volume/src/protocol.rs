@@ -48,6 +48,7 @@ pub const MAX_FETCH_ROWS: u16 = 256;
 pub const MAX_STEPS: usize = 2048;
 pub const MAX_TRUNCATIONS: usize = 256;
 pub const MAX_PUNCH_BYTES: u64 = 64 << 20;
+pub const MAX_FETCHED_HOLES: usize = 128;
 /// What a client may have changed that is not anchored yet. It allows 1 GB/s with anchors 90 ms behind.
 pub const WINDOW_BYTES: u64 = 96 << 20;
 /// Room under the quota is reported exactly only below this.
@@ -161,6 +162,11 @@ pub enum Fetch {
         file: u64,
         from: u64,
     },
+    /// The first [`MAX_FETCHED_HOLES`] parts of a range in which nothing is stored. From level 10.
+    Holes {
+        file: u64,
+        range: Range<u64>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,6 +179,7 @@ pub enum Fetched {
     Bytes(Bytes),
     Usage(Usage),
     NextData(Option<u64>),
+    Holes(Vec<Range<u64>>),
 }
 
 /// Of the whole tenant.
@@ -347,6 +354,9 @@ impl Request {
             }
             Self::Fetch { fetch: Fetch::Bytes { range, .. }, .. } => {
                 at_most(span(range)?, MAX_RUN_BYTES as u64, "a fetch's length")?;
+            }
+            Self::Fetch { fetch: Fetch::Holes { range, .. }, .. } => {
+                at_most(span(range)?, MAX_PUNCH_BYTES, "the range that is searched for holes")?;
             }
             Self::Fetch { fetch: Fetch::Usage | Fetch::NextData { .. }, .. }
             | Self::Confirm { .. }

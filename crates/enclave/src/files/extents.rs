@@ -98,6 +98,19 @@ impl<'a, 'txn> Extents<'a, 'txn> {
         Ok(firsts.iter().map(|extent| extent.range.start.max(from)).min())
     }
 
+    /// The parts of `range` in which nothing is stored, in order. The work grows with the extents in it.
+    pub fn holes(&mut self, range: Range<u64>) -> Result<Vec<Range<u64>>, FileError> {
+        let Layers { base, patches } = self.view(range.clone())?.layers;
+        let mut stored = Vec::from_iter(base.iter().chain(&patches).map(|it| it.range.clone()));
+        stored.sort_unstable_by_key(|it| it.start);
+        let (mut holes, mut from) = (Vec::new(), range.start);
+        for data in stored.into_iter().chain(std::iter::once(range.end..range.end)) {
+            holes.extend((from < data.start).then_some(from..data.start));
+            from = from.max(data.end);
+        }
+        Ok(holes)
+    }
+
     /// Writes bytes that travel in the commit.
     pub fn write(&mut self, offset: u64, data: &Bytes) -> Result<(), FileError> {
         let range = offset..offset + data.len() as u64;

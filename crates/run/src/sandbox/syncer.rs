@@ -33,6 +33,12 @@ const MAX_SYNCS: usize = 100;
 /// The answer fits in one message. No page is larger.
 pub const MAX_READ_BYTES: usize = 64 << 10;
 
+/// So many fit in an answer. The rest come in the next.
+const MAX_NEW_TIMES: usize = MAX_READ_BYTES / 32;
+
+/// In seconds and nanoseconds.
+type Stamp = (i64, u32);
+
 /// An alias is a name behind the back door, which works once.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Order {
@@ -43,7 +49,7 @@ pub enum Order {
     Close {
         inode: u64,
     },
-    /// Writes back every file that is open.
+    /// Writes back every file that is open. Gives those whose time of modification is new since the last, with that.
     Sync,
     /// Opens and closes the back door, which reaches `keelbox run` behind any write-back that is under way.
     Mark,
@@ -104,8 +110,13 @@ impl Syncer {
         Ok(self.answer(&Order::Read { alias, start, end })?.unwrap_or_default())
     }
 
-    /// When a file was modified and changed, in seconds and nanoseconds. `None` if the alias has lapsed.
-    pub fn times(&self, alias: u64) -> io::Result<Option<[(i64, u32); 2]>> {
+    /// See [`Order::Sync`].
+    pub fn sync(&self) -> io::Result<Vec<(u64, Stamp)>> {
+        Ok(decode(self.answer(&Order::Sync)?)?.unwrap_or_default())
+    }
+
+    /// When a file was modified and changed. `None` if the alias has lapsed.
+    pub fn times(&self, alias: u64) -> io::Result<Option<[Stamp; 2]>> {
         decode(self.answer(&Order::Times { alias })?)
     }
 
@@ -161,6 +172,8 @@ pub fn obey(channel: &Channel, files: Files) {
 /// keeper that is full passes orders on to another, which has a table of its own.
 pub(super) struct Keeper {
     files: Files,
+    /// The last that was given for each.
+    times: HashMap<u64, Stamp>,
     capacity: usize,
     next: Option<(mpsc::Sender<Order>, mpsc::Receiver<io::Result<Answer>>)>,
 }
@@ -169,7 +182,7 @@ impl Keeper {
     pub(super) fn new(files: Files) -> Self {
         // The first one leaves the other half to the rest of its process.
         let capacity = process::getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize / 2);
-        Self { files, capacity, next: None }
+        Self { files, times: HashMap::new(), capacity, next: None }
     }
 
     pub(super) fn carry_out(&mut self, order: Order) -> io::Result<Answer> {
@@ -179,14 +192,25 @@ impl Keeper {
             }
             Order::Open { .. } => self.pass_on(order),
             Order::Close { inode } => {
+                self.times.remove(&inode);
                 // Closing may wait, so the lock is let go first.
                 let file = self.files.lock().remove(&inode);
                 file.map_or_else(|| self.pass_on(order), |_| Ok(DONE))
             }
             Order::Sync => {
-                let files: Vec<_> = self.files.lock().values().cloned().collect();
-                files.iter().try_for_each(|file| sync(|| Ok(fs::fdatasync(file)?)))?;
-                if self.next.is_some() { self.pass_on(order) } else { Ok(DONE) }
+                let passed_on = if self.next.is_some() { self.pass_on(order)? } else { None };
+                let (files, mut news) =
+                    (self.files.lock().clone(), decode::<Vec<_>>(passed_on)?.unwrap_or_default());
+                for (inode, file) in files {
+                    sync(|| Ok(fs::fdatasync(&file)?))?;
+                    let flags = fs::AtFlags::EMPTY_PATH | fs::AtFlags::STATX_DONT_SYNC;
+                    let time = fs::statx(&file, c"", flags, fs::StatxFlags::MTIME)?.stx_mtime;
+                    let time = (time.tv_sec, time.tv_nsec);
+                    if news.len() < MAX_NEW_TIMES && self.times.insert(inode, time) != Some(time) {
+                        news.push((inode, time));
+                    }
+                }
+                encode(&news)
             }
             Order::DropPages { alias, start, end } => {
                 let Some(file) = open(alias, NEITHER)? else { return Ok(None) };

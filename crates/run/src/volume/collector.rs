@@ -107,11 +107,11 @@ impl Volume {
     }
 
     /// Notes the end of a handle. Says whether the file's blocks have thereby become certain.
-    pub(super) fn release(&self, inode: u64, access: Access) -> bool {
+    pub(super) fn release(&self, inode: u64, access: Access, lives: impl FnOnce(u32) -> bool) -> bool {
         let state = &mut *self.shared.state.lock();
         let handles = &mut state.mounted.handles;
         let hid_stores = handles.may_hide_stores(inode);
-        handles.release(inode, access);
+        handles.release(inode, access, lives);
         // The syncer's own handle would keep a deleted file alive.
         let was_last_writer = access.writes() && !handles.is_writable(inode);
         if was_last_writer {
@@ -214,7 +214,11 @@ impl Volume {
             self.shared.runtime.block_on(self.call(|tree: &mut Tree| {
                 // Times that have come meanwhile may be newer.
                 if tree.mounted.handles.undated.get(&inode) == Some(&written) {
-                    tree.set_inode(inode, set)?;
+                    let stored = tree.inode(inode)?;
+                    if (stored.modified, stored.changed) != (modified, changed) {
+                        tree.set_inode(inode, set)?;
+                    }
+                    tree.mounted.handles.undated.remove(&inode);
                 }
                 Ok(())
             }))?;
@@ -232,6 +236,15 @@ impl Volume {
                 state.lock().collection.held.remove(&inode);
             }
         }
-        if files.is_empty() { Ok(()) } else { syncer.order(&Order::Sync) }
+        for (inode, (seconds, nanoseconds)) in if files.is_empty() { Vec::new() } else { syncer.sync()? } {
+            // It fails if the file has gone, or the volume.
+            let _ = self.shared.runtime.block_on(self.call(|tree: &mut Tree| {
+                if tree.inode(inode)?.modified != (Time { seconds, nanoseconds }) {
+                    tree.mounted.handles.undated.entry(inode).or_default();
+                }
+                Ok(())
+            }));
+        }
+        Ok(())
     }
 }

@@ -237,7 +237,7 @@ impl Link {
         let batches = state.store.client.connected(applied)?;
         state.store.handle_anchored(&batches, room);
         state.store.bytes_per_second = None;
-        state.store.offers_rewrites = self.dialer.machine.levels.allow(Level::NINE);
+        state.store.may_ask_for_holes = self.dialer.machine.levels.allow(Level::TEN);
         self.shared.note_room(&mut state);
         Ok(())
     }
@@ -311,9 +311,7 @@ async fn send(
     takes_signs: bool,
     silent_ticks: &AtomicU32,
 ) -> Result<Infallible, End> {
-    if shared.state.lock().store.offers_rewrites {
-        out.write_all(&protocol::encode(&Request::OfferRewrites)).await?;
-    }
+    out.write_all(&protocol::encode(&Request::OfferRewrites)).await?;
     if takes_signs {
         out.write_all(&protocol::encode(&Request::TakesSigns)).await?;
     }

@@ -205,6 +205,7 @@ impl Volume {
         if !has_files {
             return Ok(volume);
         }
+        volume.shared.state.lock().store.note_opening();
         let (uid, gid) = (process::geteuid().as_raw(), process::getegid().as_raw());
         if volume.call(|tree| tree.mount(uid, gid)).await.is_err() {
             return Err(volume.shared.lost.borrow().clone().unwrap_or(Failure::UnknownFormat.into()));

@@ -247,7 +247,7 @@ impl Filesystem for Mount {
         reply: ReplyEmpty,
     ) {
         self.start(|served| async move {
-            if served.volume.release(inode.0, access(handle)) {
+            if served.volume.release(inode.0, access(handle), |thread| served.callers.lives(thread)) {
                 served.expire_attributes(inode.0);
             }
             reply.ok();
@@ -418,10 +418,7 @@ impl Filesystem for Mount {
             if may_begin_write && served.admit_unasked(thread, inode.0).await == Err(Errno::NOSPC) {
                 return reply.size(1);
             }
-            let get = |tree: &mut Tree| {
-                may_begin_write.then(|| tree.note_start_of_write(inode.0)).transpose()?;
-                tree.attribute(inode.0, &name)
-            };
+            let get = |tree: &mut Tree| tree.attribute(inode.0, &name);
             let value =
                 if may_begin_write { served.change(get).await } else { served.volume.call(get).await };
             reply.give(value, |reply, it| fit(reply, &it, room));

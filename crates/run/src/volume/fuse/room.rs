@@ -19,7 +19,7 @@ use rustix::io::Errno;
 
 use super::{Served, caller::Doing};
 use crate::volume::{
-    store::{Stop, Store},
+    store::{Stop, Store, Writing},
     tree::{Access, BLOCK_BYTES, Mounted, Tree},
 };
 
@@ -78,11 +78,18 @@ impl Served {
         let admit = |tree: &mut Tree, offset: Option<u64>| {
             let is_rewrite =
                 offset.map_or(Ok(false), |at| tree.has_data(inode, &(at..at.saturating_add(bytes))))?;
-            // Its pages will be taken for stores, which need room for whole blocks, and it may begin anywhere in one.
-            let may_be_store = bytes > 0 && tree.mounted.handles.is_mappable(inode);
+            let file = tree.inode(inode)?;
+            let writing = match () {
+                () if is_rewrite => Writing::Again,
+                () if file.size + bytes <= BLOCK_BYTES => Writing::Little,
+                () => Writing::More,
+            };
+            // In a hole its pages will be taken for stores, which need room for whole blocks. It may begin anywhere in one.
+            let may_be_store =
+                bytes > 0 && tree.mounted.handles.is_mappable(inode) && file.holes.next(0).is_some();
             let bytes =
                 if may_be_store { (bytes - 1).next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES } else { bytes };
-            tree.store.admit_write(thread, inode, bytes as usize, is_rewrite)
+            tree.store.admit_write(thread, inode, bytes as usize, writing)
         };
         // Its offset takes another look at the caller, which most writes can do without.
         let fits_anywhere = |tree: &mut Tree| match admit(tree, None) {

@@ -30,6 +30,24 @@ use super::client::{Client, Diverged};
 const FETCH_ROWS: u16 = 128;
 /// Writes that were admitted side by side, or just before others took the room, may fill this much of holes past it.
 const GRACE_BYTES: usize = MAX_RUN_BYTES;
+/// Other volumes may be using up the same room, and our figure is a round trip old. So a call that adds bytes waits while
+/// this share of it is under way.
+const PACED_SHARE: u64 = 4;
+const LEAST_PACED_BYTES: u64 = 8 << 20;
+/// A program must be able to start in order to delete, and so to make its lock files and the like. On a disk it finds the
+/// blocks of the old ones. So each file that is emptied leaves this much for small files, even past the quota.
+const SPARE_BLOCK_BYTES: u64 = 4 << 10;
+const MAX_SPARE_BYTES: u64 = 16 * SPARE_BLOCK_BYTES;
+
+/// What a write does to its file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Writing {
+    /// All its bytes are stored already.
+    Again,
+    /// The file stays within one block.
+    Little,
+    More,
+}
 
 /// The memory of one open volume.
 #[derive(Clone, Copy, Debug)]
@@ -89,13 +107,16 @@ pub struct Store {
     pub(super) promises: Promises,
     /// After the last anchored change.
     room: Room,
-    /// The fleet's level lets bytes that are stored be rewritten at the quota.
-    pub(super) offers_rewrites: bool,
+    /// The fleet's level allows it.
+    pub(super) may_ask_for_holes: bool,
+    spare_bytes: u64,
     /// Since a call last found room.
     grace_used_bytes: usize,
     usage: Option<Usage>,
     /// For each file that a call is asking about, a range in which nothing is stored.
     gaps: BTreeMap<u64, Range<u64>>,
+    /// The same for a range that has been searched, with its holes.
+    holes: BTreeMap<u64, (Range<u64>, Vec<Range<u64>>)>,
     window_moved: CancellationToken,
     /// The link has something new to send.
     pub has_news: bool,
@@ -115,10 +136,12 @@ impl Store {
             growth_bytes: 0,
             promises: Promises::default(),
             room: Room::default(),
-            offers_rewrites: false,
+            may_ask_for_holes: false,
+            spare_bytes: 0,
             grace_used_bytes: 0,
             usage: None,
             gaps: BTreeMap::new(),
+            holes: BTreeMap::new(),
             window_moved: CancellationToken::new(),
             has_news: false,
             is_read_only: false,
@@ -184,6 +207,19 @@ impl Store {
         }
     }
 
+    /// See [`Fetch::Holes`].
+    pub fn holes(&mut self, file: u64, range: Range<u64>) -> Result<Vec<Range<u64>>, Stop> {
+        match self.holes.remove(&file) {
+            Some((searched, holes)) if searched == range => Ok(holes),
+            _ => Err(Stop::Wait(self.begin(Fetch::Holes { file, range }, 0))),
+        }
+    }
+
+    /// The volume has just been opened. If it is full, the program before may have emptied files as it ended.
+    pub fn note_opening(&mut self) {
+        self.spare_bytes = MAX_SPARE_BYTES.saturating_sub(self.room.new_bytes);
+    }
+
     /// Whether the tenant's limit will take over a second to let the changes through that are not anchored.
     pub fn is_slowed(&self) -> bool {
         self.bytes_per_second.is_some_and(|limit| self.held_bytes > limit.get())
@@ -200,21 +236,40 @@ impl Store {
         thread: u32,
         file: u64,
         bytes: usize,
-        is_rewrite: bool,
+        writing: Writing,
     ) -> Result<(), Stop> {
         self.promises.end_of(thread);
-        self.admit(if is_rewrite { 0 } else { bytes })?;
-        if is_rewrite {
-            self.require_room(bytes, self.room.rewritten_bytes)?;
-        }
-        self.promises.make(thread, file, batch::growth(bytes));
+        match writing {
+            Writing::Again => self.admit(0).and_then(|()| self.require_room(bytes, true)),
+            Writing::Little => self.admit_little(bytes),
+            Writing::More => self.admit(bytes),
+        }?;
+        self.promises.make(thread, file, batch::growth(bytes), writing == Writing::Again);
         Ok(())
     }
 
-    fn require_room(&self, bytes: usize, room_bytes: u64) -> Result<(), Stop> {
-        let promised_bytes = batch::growth(bytes) + self.promises.bytes();
-        if bytes > 0 && promised_bytes + self.growth_bytes > room_bytes {
-            return Err(Stop::NoRoom { is_certain: promised_bytes > room_bytes });
+    /// Like [`Self::admit`], for a new file or a small one's bytes.
+    pub fn admit_little(&mut self, bytes: usize) -> Result<(), Stop> {
+        match self.admit(bytes) {
+            Err(Stop::NoRoom { is_certain: true }) if batch::growth(bytes) <= self.spare_bytes => {
+                self.require_room(bytes, true)?;
+                self.spare_bytes -= batch::growth(bytes);
+                Ok(())
+            }
+            admitted => admitted,
+        }
+    }
+
+    /// Each anchor renews the room for rewrites, and gives back what they had held. So they only make a call wait.
+    fn require_room(&self, bytes: usize, is_rewrite: bool) -> Result<(), Stop> {
+        let (room_bytes, lasting_bytes, passing_bytes) = match is_rewrite {
+            true => (self.room.rewritten_bytes, 0, self.promises.moving_bytes(false)),
+            false => (self.room.new_bytes, self.promises.new_bytes(), 0),
+        };
+        let needed_bytes = batch::growth(bytes) + lasting_bytes;
+        let passing_bytes = passing_bytes + self.promises.moving_bytes(true) + self.growth_bytes;
+        if bytes > 0 && needed_bytes + passing_bytes > room_bytes {
+            return Err(Stop::NoRoom { is_certain: needed_bytes > room_bytes });
         }
         Ok(())
     }
@@ -249,11 +304,12 @@ impl Store {
     /// never learns of an error too late.
     pub fn admit(&mut self, new_bytes: usize) -> Result<(), Stop> {
         self.require_writable()?;
-        if self.held_bytes >= self.window_bytes {
+        let paced_bytes = LEAST_PACED_BYTES.max(self.room.new_bytes / PACED_SHARE);
+        if self.held_bytes >= self.window_bytes || new_bytes > 0 && self.growth_bytes > paced_bytes {
             self.seal();
             return Err(Stop::Wait(self.window_moved.clone()));
         }
-        self.require_room(new_bytes, self.room.new_bytes)?;
+        self.require_room(new_bytes, false)?;
         if new_bytes > 0 {
             self.grace_used_bytes = 0;
         }
@@ -296,6 +352,9 @@ impl Store {
     }
 
     pub fn truncate(&mut self, file: u64, len: u64) {
+        if len == 0 {
+            self.spare_bytes = MAX_SPARE_BYTES.min(self.spare_bytes + SPARE_BLOCK_BYTES);
+        }
         self.outdate(file, len..u64::MAX);
         self.bytes.remove(file, len..u64::MAX);
         self.change(|batch| batch.truncate(file, len));
@@ -336,8 +395,13 @@ impl Store {
             (Fetch::Rows { from, .. }, Fetched::Rows { rows, is_end }) => {
                 self.rows.end_fetch(ticket, from, rows, is_end);
             }
-            (Fetch::Bytes { .. }, Fetched::Bytes(_)) | (Fetch::NextData { .. }, Fetched::NextData(_))
+            (Fetch::Bytes { .. }, Fetched::Bytes(_))
+            | (Fetch::NextData { .. }, Fetched::NextData(_))
+            | (Fetch::Holes { .. }, Fetched::Holes(_))
                 if is_outdated => {}
+            (Fetch::Holes { file, range }, Fetched::Holes(holes)) => {
+                _ = self.holes.insert(file, (range, holes))
+            }
             (Fetch::NextData { file, from }, Fetched::NextData(found)) => {
                 self.gaps.insert(file, from..found.unwrap_or(u64::MAX));
             }
@@ -368,9 +432,10 @@ impl Store {
 
     fn outdate(&mut self, changed: u64, by: Range<u64>) {
         self.gaps.remove(&changed);
+        self.holes.remove(&changed);
         for wanted in self.client.fetches() {
             wanted.is_outdated |= match &wanted.fetch {
-                Fetch::Bytes { file, range } => {
+                Fetch::Bytes { file, range } | Fetch::Holes { file, range } => {
                     *file == changed && range.start < by.end && by.start < range.end
                 }
                 Fetch::NextData { file, from } => *file == changed && *from < by.end,

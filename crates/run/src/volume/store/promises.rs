@@ -1,6 +1,11 @@
 //! The room of writes that have been admitted, and whose pages have yet to arrive.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use tokio::time::Instant;
+
+/// A write that has stood still for this long is not waited for. It may be waiting for its waiter, or have been cut short.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Promises {
@@ -16,11 +21,26 @@ struct Promise {
     file: u64,
     /// Those that are still to come.
     bytes: u64,
+    is_rewrite: bool,
+    /// When it was made, or some of them last came.
+    moved: Instant,
 }
 
 impl Promises {
     pub fn bytes(&self) -> u64 {
         self.writes.values().map(|it| it.bytes).sum()
+    }
+
+    /// Those that will add to the volume.
+    pub fn new_bytes(&self) -> u64 {
+        self.writes.values().filter(|it| !it.is_rewrite).map(|it| it.bytes).sum()
+    }
+
+    /// Those that are worth waiting for, of rewrites or of the other writes.
+    pub fn moving_bytes(&self, of_rewrites: bool) -> u64 {
+        let moving =
+            self.writes.values().filter(|it| it.is_rewrite == of_rewrites && it.moved.elapsed() < PATIENCE);
+        moving.map(|it| it.bytes).sum()
     }
 
     pub fn has(&self, thread: u32, file: u64) -> bool {
@@ -32,9 +52,10 @@ impl Promises {
         self.writes.remove(&thread);
     }
 
-    pub fn make(&mut self, thread: u32, file: u64, bytes: u64) {
+    pub fn make(&mut self, thread: u32, file: u64, bytes: u64, is_rewrite: bool) {
         self.made += 1;
-        self.writes.insert(thread, Promise { number: self.made, file, bytes });
+        self.writes
+            .insert(thread, Promise { number: self.made, file, bytes, is_rewrite, moved: Instant::now() });
     }
 
     /// Each one's thread and number.
@@ -51,9 +72,12 @@ impl Promises {
 
     /// This much of the file has arrived.
     pub fn keep(&mut self, written: u64, mut arrived: u64) {
-        self.writes.retain(|_, Promise { file, bytes, .. }| {
+        self.writes.retain(|_, Promise { file, bytes, moved, .. }| {
             let kept = if *file == written { arrived.min(*bytes) } else { 0 };
             (*bytes, arrived) = (*bytes - kept, arrived - kept);
+            if kept > 0 {
+                *moved = Instant::now();
+            }
             *bytes > 0
         });
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use keelbox_volume::protocol::{MAX_FILE_BYTES, MAX_RUN_BYTES, Usage};
+use keelbox_volume::protocol::{MAX_FETCHED_HOLES, MAX_FILE_BYTES, MAX_RUN_BYTES, Usage};
 use rustix::{fs::FileType, io::Errno};
 
 use super::{
@@ -111,7 +111,7 @@ impl Tree<'_> {
         let within = next_data(&inode, start)..end.min(inode.size);
         job.range.start = if job.punches && !within.is_empty() {
             self.punch_some(number, &mut inode, within)?
-        } else if !job.punches && self.store.offers_rewrites {
+        } else if !job.punches {
             self.fill_some(number, &mut inode, job)?
         } else {
             end
@@ -137,6 +137,13 @@ impl Tree<'_> {
         let added = self.mounted.handles.unextended.get(&number).map_or(inode.size, |size| *size)..u64::MAX;
         let hole = inode.holes.next(job.range.start).filter(|hole| hole.start < added.start).unwrap_or(added);
         let start = hole.start.max(job.range.start);
+        let unknown = job.range.start..start.min(end);
+        if !unknown.is_empty()
+            && self.store.may_ask_for_holes
+            && let Some(reached) = self.fill_forgotten(number, inode, unknown)?
+        {
+            return Ok(reached);
+        }
         if start >= end {
             return Ok(job.range.end);
         }
@@ -145,6 +152,35 @@ impl Tree<'_> {
         self.store.admit(len)?;
         self.store_piece(number, inode, start, Bytes::from_static(&ZEROS[..len]));
         Ok(piece.end)
+    }
+
+    /// Stores zeros in the first holes of a range in which the inode remembers none, and says how far it has come. Gives
+    /// `None` if the range has none at all.
+    fn fill_forgotten(
+        &mut self,
+        number: u64,
+        inode: &mut Inode,
+        range: Range<u64>,
+    ) -> Result<Option<u64>, Stop> {
+        let mut reached = range.end.min(range.start + MAX_CALL_PUNCH_BYTES);
+        let holes = self.store.holes(number, range.start..reached)?;
+        if holes.is_empty() {
+            return Ok((reached < range.end).then_some(reached));
+        }
+        let (mut pieces, mut left_bytes) = (Vec::new(), ZEROS.len());
+        for hole in holes.iter().take(MAX_FETCHED_HOLES) {
+            let len = left_bytes.min((hole.end - hole.start) as usize);
+            pieces.push((hole.start, len));
+            (reached, left_bytes) = (hole.start + len as u64, left_bytes - len);
+            if left_bytes == 0 {
+                break;
+            }
+        }
+        self.store.admit(ZEROS.len() - left_bytes)?;
+        for (start, len) in pieces {
+            self.store_piece(number, inode, start, Bytes::from_static(&ZEROS[..len]));
+        }
+        Ok(Some(reached))
     }
 
     /// Ends an `fallocate`. If it has failed, the kernel has kept the file's old size.

@@ -93,13 +93,18 @@ impl Handles {
         }
     }
 
-    pub fn release(&mut self, number: u64, access: Access) {
+    /// The kernel dates a file before each write, and sends us nothing for a thread that has been killed. So its times
+    /// are certain only if its one writer `lives`.
+    pub fn release(&mut self, number: u64, access: Access, lives: impl FnOnce(u32) -> bool) {
         if access.writes()
             && let Some(file) = self.writable.get_mut(&number)
         {
             file.handles -= 1;
             file.mappable_handles -= u64::from(access == Access::Both);
             if file.handles == 0 {
+                if file.writers == Threads::Any || matches!(file.writers, Threads::One(it) if !lives(it)) {
+                    self.undated.entry(number).or_default();
+                }
                 self.writable.remove(&number);
             }
         } else if access == Access::Read

@@ -176,23 +176,10 @@ impl Tree<'_> {
 
     /// Stores an inode whose bytes have changed. The kernel keeps its times, and sends them if they have moved.
     fn store_written(&mut self, number: u64, inode: &Inode) {
-        self.expect_times(number, inode);
-        self.store_inode(number, inode);
-    }
-
-    /// The kernel dates a file before it changes any byte, and a kill can come in between.
-    pub fn note_start_of_write(&mut self, number: u64) -> Result<(), Stop> {
-        if self.mounted.handles.is_writable(number) {
-            let inode = self.inode(number)?;
-            self.expect_times(number, &inode);
-        }
-        Ok(())
-    }
-
-    fn expect_times(&mut self, number: u64, inode: &Inode) {
         if inode.modified != self.now() {
             self.mounted.handles.undated.insert(number, self.now());
         }
+        self.store_inode(number, inode);
     }
 
     /// Leaves its times as they are.

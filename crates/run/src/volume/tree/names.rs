@@ -73,7 +73,7 @@ impl Tree<'_> {
         let mut parent = self.inode(directory)?;
         let place = name.map(|name| self.vacancy(directory, name)).transpose()?;
         let size = new.target.as_ref().map_or(0, Bytes::len);
-        self.store.admit(INODE_BYTES + name.map_or(0, Bytes::len) + size)?;
+        self.store.admit_little(INODE_BYTES + name.map_or(0, Bytes::len) + size)?;
         let NewInode { mode, uid, gid, device, .. } = *new;
         let links = u32::from(place.is_some());
         let mut inode = Inode { mode, uid, gid, device, links, size: size as u64, ..self.blank_inode() };
