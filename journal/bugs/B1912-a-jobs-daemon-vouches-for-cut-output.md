@@ -14,7 +14,7 @@ A job handed its output to a worker of the program's, started a daemon, and ende
 
 ## Fix
 
-If a job ends and leaves processes, the run looks once at the descriptors of the program's processes. If one can write the job's output, the status is 125.
+If a job ends and leaves processes, the run looks once at the descriptors of the program's processes. If one can write the job's output, the status is 125. So it is if the output is still open and any descriptor waits in one of the program's sockets, which `scm_fds` in `/proc` shows. The first look is repeated twice a second while the output stays open, since the daemon can lend it too.
 
 ## Test
 
@@ -22,9 +22,9 @@ If a job ends and leaves processes, the run looks once at the descriptors of the
 
 ## Cost
 
-One scan for such a job. It gets 125 even if a process that it has left does wait for the program.
+Those scans, for such a job. It gets 125 even if a process that it has left does wait for the program.
 
-The scan misses a descriptor that the program has yet to receive, or that the daemon hands over later. Those count as a worker's death while the job still runs, of which only the program's answer tells.
+What is left is a worker that gets the output from the daemon and dies between two looks. That is a worker's death while the job still runs, of which only the program's answer tells. No look can settle it: a worker that has written all and is then killed leaves the same bytes, and closes the pipe in the same way.
 
 ## What failed
 

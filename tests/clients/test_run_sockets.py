@@ -127,3 +127,19 @@ def test_a_socket_that_cannot_be_given_is_refused(runner: Runner) -> None:
     ]:
         ended = runner.finish(["true"], f"--connect={value}")
         assert ended[0] == status and cause in ended[2], ended
+
+
+@pytest.mark.bug("B3121")
+@pytest.mark.parametrize("is_there", [False, True], ids=["no server", "one that reads nothing"])
+def test_a_call_that_nobody_has_read_is_no_success(
+    runner: Runner, image: Path, mock: socket.socket, is_there: bool
+) -> None:
+    source = f"{DIAL}link.send(b'order'); link.shutdown(1); link.recv(9)"
+    flags = f"--rootfs={image}", f"--connect=/var/run/platform.sock={mock.getsockname()}"
+    if not is_there:
+        mock.close()
+    with runner.start([add_python(image), "-S", "-c", source], *flags) as run:
+        if is_there:
+            with mock.accept()[0] as link:
+                assert link.recv(1, socket.MSG_PEEK)
+        assert run.wait(PATIENCE) == 125

@@ -5,6 +5,7 @@ mod cli;
 pub mod connect;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
 mod control;
+mod cuts;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
 mod gate;
 mod headroom;

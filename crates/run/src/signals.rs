@@ -15,7 +15,7 @@ pub const GROUP_SIGNALS: [Signal; 6] =
 pub const OTHER_SIGNALS: [Signal; 4] = [Signal::TERM, Signal::USR1, Signal::USR2, Signal::ALARM];
 pub const STOP_SIGNALS: [Signal; 3] = [Signal::INT, Signal::TERM, Signal::QUIT];
 /// These ask a command for a reload or the like, and would end a process that has no handler.
-const REQUESTS: [Signal; 4] = [Signal::HUP, Signal::USR1, Signal::USR2, Signal::ALARM];
+pub const REQUESTS: [Signal; 4] = [Signal::HUP, Signal::USR1, Signal::USR2, Signal::ALARM];
 /// Asked to stop while the command runs, we wait this long for a fleet or a reader that has stalled. A failover takes less.
 pub const STOP_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -55,12 +55,13 @@ impl StopWatch {
 /// Call it before this process executes itself, which takes its handlers away.
 pub fn hold_requests() {
     crate::sys::mask_signals(&REQUESTS, true);
+    crate::sys::mask_signals(&STOP_SIGNALS, false);
 }
 
 /// Drops those that were held, and any that come before the next [`listen`]. A command that has yet to start needs no reload.
 pub fn drop_requests() -> io::Result<()> {
     drop(listen(REQUESTS.into_iter())?);
-    release_requests();
+    crate::cuts::ask_taker(release_requests);
     Ok(())
 }
 

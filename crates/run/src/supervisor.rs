@@ -158,6 +158,7 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         tokio::spawn(gate::hold_locks(gate.clone(), lock_calls));
         let (note_key, signals) = signals::listen(GROUP_SIGNALS.into_iter().chain(OTHER_SIGNALS))?;
         stop_watch.start()?;
+        crate::cuts::watch()?;
         let terminal = Terminal::take(&plan.wiring, streams.windows()?)?;
         let streams = gate::insulate(streams)?;
         sandbox.proceed()?;

@@ -9,10 +9,11 @@ use rustix::mount::MountAttrFlags;
 use rustix::process::{Pid, Resource, Rlimit};
 use rustix::thread::UnshareFlags;
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc;
 use std::time::Duration;
 use tokio::io::unix::AsyncFd;
@@ -285,11 +286,44 @@ pub fn is_open_for_writing(socket: &OwnedFd) -> bool {
     asked == 0 && OPEN_STATES.contains(&state)
 }
 
+/// The peer of an IPv4 connection, which `getpeername` no longer gives after a reset.
+pub fn last_peer(socket: BorrowedFd) -> Option<SocketAddr> {
+    let (mut address, mut bytes) =
+        ([0_u8; size_of::<libc::sockaddr_in>()], size_of::<libc::sockaddr_in>() as _);
+    let (socket, place) = (socket.as_raw_fd(), address.as_mut_ptr().cast());
+    // SAFETY: the kernel writes at most `bytes` of `address`.
+    check(unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERNAME, place, &mut bytes) })
+        .ok()?;
+    let [_, _, high, low, a, b, c, d, ..] = address;
+    Some(([a, b, c, d], u16::from_be_bytes([high, low])).into())
+}
+
 /// Sets `flag` whenever our terminal, and no process, sends SIGINT.
 pub fn note_terminals_interrupt(flag: &'static AtomicBool) -> io::Result<()> {
     let note = |signal: &libc::siginfo_t| _ = flag.fetch_or(signal.si_code == libc::SI_KERNEL, SeqCst);
     // SAFETY: the handler touches only an atomic.
     unsafe { signal_hook_registry::register_sigaction(libc::SIGINT, note) }.map(drop)
+}
+
+/// Sets `time` to [`uptime_millis`] whenever the signal comes.
+pub fn note_time_of(signal: rustix::process::Signal, time: &'static AtomicU64) -> io::Result<()> {
+    // SAFETY: the handler only reads the clock and touches an atomic.
+    unsafe { signal_hook_registry::register(signal.as_raw(), || time.store(uptime_millis(), SeqCst)) }
+        .map(drop)
+}
+
+/// It is async-signal-safe.
+pub fn uptime_millis() -> u64 {
+    let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: it writes one `timespec`.
+    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut now) };
+    now.tv_sec as u64 * 1000 + now.tv_nsec as u64 / 1_000_000
+}
+
+/// Returns once a signal that any process of a group has had is pending for all the others. Linux sends it under the
+/// lock of its list of tasks, which this call takes before it finds that there is no such process.
+pub fn await_group_signals() {
+    let _ = rustix::process::setpgid(Pid::from_raw(i32::MAX), None);
 }
 
 /// Adds restrictions to a mount, and with `recursive` to those below it.

@@ -47,6 +47,11 @@ impl Cause {
     }
 }
 
+/// An unknown command may have been meant to write.
+pub fn may_name_write(name: &[u8]) -> bool {
+    table::named(name).is_none_or(|spec| spec.effect != Effect::Reads)
+}
+
 impl Conversation {
     pub(super) fn take(&mut self, request: Taken, arrival: Arrival) {
         match request {
@@ -58,10 +63,13 @@ impl Conversation {
             Taken::Refused(role, cause) => {
                 self.outbox.first.note_request(|| Habit::None);
                 // Without its words, it must be taken for a write.
-                self.failed_writes += u64::from(matches!(cause, Cause::Overloaded));
+                self.failed_writes += 1;
                 self.refuse(role, cause.reply(), arrival);
             }
-            Taken::Garbage(error) => self.end_with_error(error),
+            Taken::Garbage(error) => {
+                self.failed_writes += 1;
+                self.end_with_error(error);
+            }
         }
         self.requests += 1;
         self.outbox.seen.requests += 1;
@@ -88,6 +96,7 @@ impl Conversation {
             Ok(spec) => return self.take_command(spec, words, arrival),
             Err(error) => error,
         };
+        self.failed_writes += u64::from(may_name_write(&words[0]));
         match table::named(&words[0]).map(|spec| spec.role) {
             Some(Role::Exec) => {
                 let error = "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command";

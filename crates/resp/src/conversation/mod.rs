@@ -171,6 +171,8 @@ pub struct Conversation {
     hearing: Hearing,
     /// The requests that may write, and have failed, been turned away or gone unanswered.
     pub failed_writes: u64,
+    /// In a run, a client has gone with writes behind a blocking command. Those get no reply, and never run.
+    pub has_dropped_writes: bool,
     /// A request has failed that another owner might have served. The driver may reset it.
     pub has_had_setback: bool,
 
@@ -220,6 +222,7 @@ impl Conversation {
             numbering: Numbering::default(),
             hearing: Hearing::Whole,
             failed_writes: 0,
+            has_dropped_writes: false,
             has_had_setback: false,
             outbox: Outbox::new(now),
             unread_limit: 0,

@@ -9,10 +9,11 @@ use bytes::Bytes;
 use keelbox_enclave::{Error, PATIENCE};
 use tokio::time::Instant;
 
-use super::{Conversation, Stage, flight::Arrival, outage::Owner};
+use super::{Conversation, Habitat, Stage, dispatch::may_name_write, flight::Arrival, outage::Owner};
 use crate::{
     batch::{Attempt, Blocked, Kind},
     commands::{Command, table::Spec},
+    parser::{Limits, Request},
     reply::Reply,
 };
 
@@ -110,6 +111,19 @@ impl Conversation {
         }
     }
 
+    fn drop_requests_behind(&mut self) {
+        if self.habitat != Habitat::Run {
+            return;
+        }
+        let unparsed = std::mem::take(&mut self.inbox).into_bytes();
+        let mut input = &unparsed[..];
+        while let Some(request) = self.parser.next(&mut input, &Limits::AFTER_AUTH).transpose() {
+            if !matches!(request, Ok(Request::Words(words)) if !may_name_write(&words[0])) {
+                return self.has_dropped_writes = true;
+            }
+        }
+    }
+
     /// Says whether anything has happened.
     pub(super) fn judge_wait(&mut self) -> bool {
         let Stage::Blocking(wait) = &mut self.stage else { return false };
@@ -120,6 +134,7 @@ impl Conversation {
             self.asked.back_mut().into_iter().for_each(|it| _ = it.postmark.take_if(|_| is_unwanted));
             let is_void = is_unwanted && self.doubts == 0 && self.asked.len() == 1;
             if is_void {
+                self.drop_requests_behind();
                 self.abandon();
             }
             return is_void;
@@ -129,6 +144,7 @@ impl Conversation {
             if must_part {
                 self.append(Reply::Notice(self.last_words()));
             }
+            self.drop_requests_behind();
             self.end();
             return true;
         } else if must_part {

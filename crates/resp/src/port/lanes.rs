@@ -28,6 +28,7 @@ pub struct Lanes<Dial> {
 
 impl<Dial: Fn() -> F, F: Future<Output = Lane> + Send + 'static> Way for Lanes<Dial> {
     type Found = Lane;
+    const IS_JUDGED: bool = true;
 
     fn seek(&mut self, _: &Conversation, _: Credentials) -> BoxFuture<'static, Result<Lane, Error>> {
         let (lane, last) = ((self.dial)(), self.last.take());

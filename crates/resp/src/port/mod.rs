@@ -4,6 +4,7 @@
 //! `keelbox connect` it is [on a spur](outpost).
 
 mod closes;
+mod errors;
 mod lanes;
 mod outpost;
 
@@ -29,7 +30,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::{closes::Verdict, lanes::Lanes};
+use self::{closes::Verdict, errors::Errors, lanes::Lanes};
 pub use self::{
     closes::{Close, Closes, Order, Place},
     outpost::Outpost,
@@ -47,9 +48,9 @@ use crate::{
 /// A run's clients are its own, and each conversation bounds itself. So nothing is refused for want of this.
 const MEMORY_BYTES: usize = 1 << 40;
 
-/// A client that closes with replies unread resets its connection, and its kernel drops what it has yet to send. A burst
-/// of less than this has left at once.
-const SURE_BURST_BYTES: u64 = 16 << 10;
+/// A client that closes with replies unread resets its connection, and its kernel drops what it has yet to send. Even a short
+/// write waits there until the one before is acknowledged, which a reply does, or Linux by itself within this time.
+const ACKNOWLEDGEMENT: Duration = Duration::from_millis(250);
 
 /// A pause's aftermath, and the beat after it, with some slack.
 const CALMING: Duration = Duration::from_millis(600);
@@ -95,6 +96,8 @@ pub struct Reading {
 /// How a port's client reaches the owner.
 trait Way {
     type Found;
+    /// Whether anybody asks how its clients were [`Served`].
+    const IS_JUDGED: bool = false;
 
     fn seek(
         &mut self,
@@ -145,11 +148,12 @@ struct Guest<'a, W: Way> {
     /// The end of the last long pause through which its input may have waited. It may have given that up.
     woke: Instant,
     received_bytes: u64,
-    /// That, and the count of failed writes, when the client was last silent and owed nothing.
-    at_last_rest: (u64, u64),
-    /// What had been received when a reply was last written. A reply makes the client's kernel send what it has kept
+    errors: Errors,
+    /// The count of failed writes when the client was last silent and owed nothing.
+    rested_failures: u64,
+    /// When input last came, unless it has been acknowledged. That makes the client's kernel send what it has kept
     /// back, so if no more comes, nothing was cut.
-    answered_bytes: u64,
+    unacknowledged: Option<Instant>,
     /// A reply could not be written, so the rest are dropped. What the client has sent still runs.
     is_deaf: bool,
     was_reset: bool,
@@ -214,21 +218,19 @@ impl Port {
             drained: (empty, 0),
             woke: empty,
             received_bytes: 0,
-            at_last_rest: (0, 0),
-            answered_bytes: 0,
+            errors: Errors::default(),
+            rested_failures: 0,
+            unacknowledged: None,
             is_deaf: false,
             was_reset: false,
         };
         client.conversation.note_silence();
         let is_whole = client.converse().await.is_ok();
-        let ((rested_bytes, old_failures), failures) =
-            (client.at_last_rest, client.conversation.failed_writes);
-        let is_long = client.received_bytes - rested_bytes >= SURE_BURST_BYTES;
-        let may_be_cut = is_long && (!is_whole || client.received_bytes > client.answered_bytes);
+        let (old_failures, failures) = (client.rested_failures, client.conversation.failed_writes);
         match () {
-            () if (client.was_reset || !is_whole) && (failures > client.known_failures || may_be_cut) => {
-                Served::InDoubt
-            }
+            () if client.conversation.has_dropped_writes => Served::InDoubt,
+            () if client.was_reset && client.unacknowledged.is_some() => Served::InDoubt,
+            () if (client.was_reset || !is_whole) && failures > client.known_failures => Served::InDoubt,
             () if !is_whole && client.conversation.is_urgent() => Served::InDoubt,
             () if failures == old_failures => Served::Whole,
             () if client.is_deaf => Served::InDoubt,
@@ -264,7 +266,7 @@ impl<W: Way> Guest<'_, W> {
         let mut clock = Clock::at(Instant::now());
         let around = Surroundings { now: clock.now, has_room: true, has_room_to_spare: true };
         let mut has_moved = self.conversation.begin_turn(around);
-        has_moved |= self.receive(context) | self.seek(context);
+        has_moved |= self.receive(context, &mut clock) | self.seek(context);
         let is_held = match self.way.review(context, &mut self.conversation, &mut clock) {
             Verdict::GiveUp => return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into())),
             verdict => verdict == Verdict::Wait,
@@ -280,7 +282,7 @@ impl<W: Way> Guest<'_, W> {
         Poll::Pending
     }
 
-    fn receive(&mut self, context: &mut Context) -> bool {
+    fn receive(&mut self, context: &mut Context, clock: &mut Clock) -> bool {
         let is_backed_up = self.route.as_ref().is_some_and(Route::is_backed_up);
         let count @ 1.. = self.conversation.readable_bytes(is_backed_up) else { return false };
         let mut buffer = [MaybeUninit::uninit(); CHUNK_BYTES];
@@ -288,6 +290,7 @@ impl<W: Way> Guest<'_, W> {
         match Pin::new(&mut self.stream).poll_read(context, &mut buffer) {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
                 self.received_bytes += buffer.filled().len() as u64;
+                self.unacknowledged = W::IS_JUDGED.then_some(clock.now);
                 let (woke, earliest) = (self.vigil.woke(), self.earliest_arrival());
                 // The pulse joins short pauses into one, through which this client may have been served.
                 if earliest + PATIENCE <= woke {
@@ -309,8 +312,9 @@ impl<W: Way> Guest<'_, W> {
                 if has_budget_remaining() {
                     self.conversation.note_silence();
                     self.vigil.note_silence(context);
+                    self.unacknowledged.take_if(|since| clock.is_past(*since + ACKNOWLEDGEMENT));
                     if !self.conversation.is_owed() {
-                        self.at_last_rest = (self.received_bytes, self.conversation.failed_writes);
+                        self.rested_failures = self.conversation.failed_writes;
                     }
                 }
                 return false;
@@ -335,7 +339,7 @@ impl<W: Way> Guest<'_, W> {
 
     /// A reset says nothing of what the client had read, so that must be seen while it is there.
     fn follow_failures(&mut self, context: &mut Context) {
-        let (_, written) = self.at_last_rest;
+        let written = self.rested_failures;
         while self.known_failures < written && !self.is_deaf {
             let begin = || self.witness.all_read().map(move |()| written).boxed();
             let Poll::Ready(known) = self.learning.get_or_insert_with(begin).poll_unpin(context) else {
@@ -394,10 +398,14 @@ impl<W: Way> Guest<'_, W> {
         let Poll::Ready(written) = written else {
             return self.conversation.note_full().ok_or(io::ErrorKind::TimedOut.into());
         };
-        let count = written.inspect_err(|error| self.note_failure(error)).unwrap_or(all);
-        if !self.is_deaf {
-            self.answered_bytes = self.received_bytes;
+        let count = *written.as_ref().unwrap_or(&all);
+        let errors = if W::IS_JUDGED { self.errors.count(&output[..count]) } else { 0 };
+        // A command's own error comes as its owner has encoded it, so any near a write is taken for that write's.
+        self.conversation.failed_writes += if self.conversation.may_be_cut_off() { 0 } else { errors };
+        if let Err(error) = written {
+            self.note_failure(&error);
         }
+        self.unacknowledged.take_if(|_| !self.is_deaf);
         self.conversation.note_written(count);
         if self.conversation.output().is_empty() {
             self.conversation.note_flushed();

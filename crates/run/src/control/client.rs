@@ -4,7 +4,7 @@ use super::{Reply, Request, VERSION, socket};
 use crate::sandbox::{Channel, Errand, MAX_MESSAGE_BYTES, Watched, Wiring, killed_by};
 use crate::signals::{self, Arrival, OTHER_SIGNALS, STOP_PATIENCE, STOP_SIGNALS};
 use crate::terminal::Terminal;
-use crate::{FAILED, LOST, gate, say_as};
+use crate::{FAILED, LOST, cuts, gate, say_as, sys};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{
     Stream, StreamExt,
@@ -78,6 +78,7 @@ impl ExecArgs {
     }
 
     async fn follow(self, is_interrupted: &mut bool) -> Result<Outcome> {
+        cuts::start_taker()?;
         let wiring = Wiring::like_ours();
         let terminal_type =
             std::env::var_os("TERM").filter(|_| wiring.outputs().any(|is_terminal| is_terminal));
@@ -97,9 +98,14 @@ impl ExecArgs {
         let input = next();
         let (outputs, windows): (Vec<OwnedFd>, Vec<_>) =
             wiring.outputs().map(|is_terminal| (next(), is_terminal.then(&mut next))).unzip();
-        let (note_key, mut signals) = signals::listen(SIGNALS.into_iter().chain(OTHER_SIGNALS))?;
+        // Under `nohup`, a logout is not for the job.
+        let kinds = SIGNALS.into_iter().filter(|&it| it != Signal::HUP || !sys::is_ignored(it));
+        let (note_key, mut signals) = signals::listen(kinds.chain(OTHER_SIGNALS))?;
+        cuts::watch()?;
         let terminal = Terminal::take(&wiring, windows)?;
-        run.send(&Request::Start, None).context("the run has ended")?;
+        let mut requests =
+            gate::has_no_input().then_some(Request::EndInput).into_iter().chain([Request::Start]);
+        requests.try_for_each(|it| run.send(&it, None)).context("the run has ended")?;
 
         let fed = spawn_blocking(move || gate::feed_input(input, note_key));
         let fed = async {

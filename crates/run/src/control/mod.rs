@@ -28,6 +28,7 @@ pub enum Request {
         is_final: bool,
     },
     /// All of the job's input has been written. Only this ends it, so that half an input cannot pass for a whole one.
+    /// Before [`Self::Start`] it says that the job has none, and is to outlive its client.
     EndInput,
     /// Nobody reads the output with this number any more. Only this tells the job, which must not die of a broken pipe
     /// before a cut input has had it stopped.

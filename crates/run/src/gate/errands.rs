@@ -5,6 +5,7 @@ use super::calls::Watch;
 use super::hold::Output;
 use super::jobs::{Job, copy_terminal};
 use super::ports::STARTUP_PATIENCE;
+use super::relay::RAREST_LOOK;
 use super::source::Source;
 use super::stdio::is_of_a_signal;
 use super::sweeps::Stop;
@@ -22,18 +23,19 @@ use rustix::net::{self, SocketFlags};
 use rustix::process::Signal;
 use rustix::termios::isatty;
 use std::ffi::OsString;
+use std::future::pending;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{
-    AtomicUsize,
+    AtomicBool, AtomicUsize,
     Ordering::{Relaxed, SeqCst},
 };
 use std::time::Duration;
 use tokio::io::Interest;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -59,6 +61,19 @@ pub struct Desk {
     pub command: Arc<Mutex<Vec<OsString>>>,
     /// How many have come as far as stopping the command.
     pub restarts: AtomicUsize,
+}
+
+/// How far a job has come.
+#[derive(Default)]
+struct Course {
+    /// Its first process has.
+    has_ended: CancellationToken,
+    /// That has left others, and we have not killed them.
+    has_left_any: AtomicBool,
+    input_ended: CancellationToken,
+    is_asked_to_stop: AtomicBool,
+    /// It has outlived its client, and its output is dropped.
+    is_deserted: CancellationToken,
 }
 
 impl Desk {
@@ -122,7 +137,7 @@ impl Desk {
         let errand = ending.run_until_cancelled(asked).await.context("the run is ending")??;
         match &errand {
             Errand::Job { wiring, .. } => {
-                let calls = self.ports.command.watch_calls().await?;
+                let calls = self.ports.command.watch_calls(&self.offered).await?;
                 self.run_job(client, &self.send(&errand)?, wiring, calls).await
             }
             Errand::Restart { command } => self.restart(&errand, command).await.map(|()| 0),
@@ -156,12 +171,13 @@ impl Desk {
             Streams::receive(wiring, || ends.next().context("it has no end"))?;
         let followed = self.ports.command.jobs.add(&ungated)?;
         let hand_over = |end: OwnedFd| client.send(&Reply::Descriptor, Some(end.as_fd()));
-        let input_ended = CancellationToken::new();
+        let course = Course::default();
+        let Course { has_ended, input_ended, .. } = &course;
         if !wiring.interactive {
             tokio::spawn(input_ended.clone().run_until_cancelled_owned(keep_open(input.try_clone()?)?));
         }
         hand_over(input)?;
-        let (has_ended, written_bytes) = (CancellationToken::new(), AtomicUsize::new(0));
+        let written_bytes = AtomicUsize::new(0);
         let (mut outputs, mut copies) = (Vec::new(), JoinSet::new());
         for mut output in ungated {
             let (ours, theirs) = UnixStream::pair()?;
@@ -186,11 +202,13 @@ impl Desk {
                 }
             };
             has_ended.cancel();
-            let Some(Event::Exited(ending, rest)) = last else { return Err(failure(last)) };
-            if rest == Rest::Processes {
+            let Some(Event::Exited { ending, rest, is_output_open }) = last else {
+                return Err(failure(last));
+            };
+            course.has_left_any.store(rest == Rest::Processes, Relaxed);
+            if rest == Rest::Processes && is_output_open {
                 // A daemon may run for ever, so the look at its end may never come.
-                let (command, jobs) = (self.ports.command.clone(), [followed.clone()]);
-                spawn_blocking(move || command.jobs.note_loans(&command.sandbox, &jobs)).await?;
+                self.look_for_loan(&followed, true).await?;
             }
             self.ports.command.gate.pass().await?;
             Ok((ending, rest))
@@ -199,8 +217,18 @@ impl Desk {
             outputs
                 .into_iter()
                 .zip(&unread)
-                .map(|((from, to), unread)| self.pass(from, to, unread, &written_bytes)),
+                .map(|((from, to), unread)| self.pass(from, to, unread, &course, &written_bytes)),
         );
+        // What the job has left can lend its output too.
+        let late_loans = async {
+            has_ended.cancelled().await;
+            loop {
+                sleep(RAREST_LOOK).await;
+                if course.has_left_any.load(Relaxed) {
+                    self.look_for_loan(&followed, false).await?;
+                }
+            }
+        };
         let stalled = async {
             self.ports.command.ended.cancelled().await;
             self.ports.command.gate.pass().await?;
@@ -216,16 +244,32 @@ impl Desk {
             Ok(status)
         });
         // It keeps the outputs open until the job has been stopped.
-        tokio::select! {
-            done = &mut done => return done,
+        let has_cut_input = || !wiring.interactive && !input_ended.is_cancelled();
+        let (outcome, must_kill) = tokio::select! {
+            // What it has left would wait for ever for the end of that input.
+            done = &mut done => (done, course.is_asked_to_stop.load(Relaxed) && has_cut_input()),
             failure = stalled => return failure,
-            Stopped = self.forward(client, job, &has_ended, &input_ended, &unread) => {}
-        }
-        if !wiring.interactive && !input_ended.is_cancelled() && job.send(&Order::Kill, None).is_ok() {
+            failure = late_loans => return failure,
+            is_given_up = self.forward(client, job, &course, &unread) => {
+                (Err(Stopped.into()), is_given_up || has_cut_input())
+            }
+        };
+        if must_kill && job.send(&Order::Kill, None).is_ok() {
             let killed = async { while let Ok(Some(_)) = job.receive::<Event>().await {} };
             let _ = timeout(KILL_PATIENCE, killed).await;
         }
-        Err(Stopped.into())
+        outcome
+    }
+
+    async fn look_for_loan(&self, job: &Arc<Job>, may_be_on_its_way: bool) -> Result<()> {
+        let (command, jobs) = (self.ports.command.clone(), [job.clone()]);
+        let look = move || {
+            if may_be_on_its_way {
+                command.jobs.note_offers(&command.sandbox, &jobs[0]);
+            }
+            command.jobs.note_loans(&command.sandbox, &jobs);
+        };
+        Ok(spawn_blocking(look).await?)
     }
 
     /// The status of a job whose output has ended. It fails unless all that the job sent is known to be whole and delivered.
@@ -264,47 +308,52 @@ impl Desk {
         from: Arc<Source>,
         to: Arc<Source>,
         unread: &CancellationToken,
+        course: &Course,
         written_bytes: &AtomicUsize,
     ) -> Result<()> {
         let mut held = self.ports.command.gate.hold(from);
         while let Output::Bytes(bytes) = held.release().await? {
             if to.write(&bytes).await.is_err() {
-                // Closing our end then tells the job in the usual way.
-                unread.cancelled().await;
-                break;
+                tokio::select! {
+                    biased;
+                    // Closing our end then tells the job in the usual way.
+                    () = unread.cancelled() => break,
+                    () = course.is_deserted.cancelled() => {}
+                }
             }
             written_bytes.fetch_add(bytes.len(), Relaxed);
         }
         Ok(())
     }
 
-    /// Passes the client's wishes on. Returns if it has gone, or has asked for a stop and is kept waiting.
+    /// Passes the client's wishes on. Returns if it has gone, or has asked for a stop and is kept waiting. Says whether a
+    /// final stop has thereby been given up.
     async fn forward(
         &self,
         client: &Watched,
         job: &Watched,
-        has_ended: &CancellationToken,
-        input_ended: &CancellationToken,
+        course: &Course,
         unread: &[CancellationToken],
-    ) -> Stopped {
-        let is_stuck = async || {
-            let had_ended = has_ended.is_cancelled();
-            self.volume.is_silent_for(STOP_PATIENCE).await || had_ended
-        };
-        let (mut check, mut must_stop) = (None, false);
+    ) -> bool {
+        let look = async || (course.has_ended.is_cancelled(), self.volume.is_silent_for(STOP_PATIENCE).await);
+        let (mut check, mut must_stop, mut may_live_on) = (None, false, false);
         loop {
             tokio::select! {
                 request = client.receive() => {
                     let order = match request {
-                        Ok(Some((Request::Start, _))) => Order::Proceed,
+                        Ok(Some((Request::Start, _))) => {
+                            may_live_on = course.input_ended.is_cancelled();
+                            Order::Proceed
+                        }
                         Ok(Some((Request::Signal { number, group }, _))) => Order::Signal { number, group },
                         Ok(Some((Request::Stop { is_final }, _))) => {
                             must_stop |= is_final;
-                            check.get_or_insert_with(|| Box::pin(is_stuck()));
+                            course.is_asked_to_stop.store(true, Relaxed);
+                            check.get_or_insert_with(|| Box::pin(look()));
                             continue;
                         }
                         Ok(Some((Request::EndInput, _))) => {
-                            input_ended.cancel();
+                            course.input_ended.cancel();
                             continue;
                         }
                         Ok(Some((Request::EndOutput(number), _))) => {
@@ -312,16 +361,24 @@ impl Desk {
                             continue;
                         }
                         Ok(Some((Request::Suspend, _))) => Order::Suspend,
-                        _ => return Stopped,
+                        _ if may_live_on && !must_stop => {
+                            course.is_deserted.cancel();
+                            pending().await
+                        }
+                        _ => return false,
                     };
                     // It fails if the job has ended.
                     let _ = job.send(&order, None);
                 }
-                Some(was_stuck) = OptionFuture::from(check.as_mut()) => {
-                    if was_stuck {
-                        return Stopped;
+                Some((had_ended, is_silent)) = OptionFuture::from(check.as_mut()) => {
+                    // What an ended job has left goes first. After that, only its output's reader can be in the way.
+                    let kills = had_ended && !is_silent && course.has_left_any.swap(false, Relaxed);
+                    if kills {
+                        let _ = job.send(&Order::Kill, None);
+                    } else if had_ended || is_silent {
+                        return must_stop;
                     }
-                    check = must_stop.then(|| Box::pin(is_stuck()));
+                    check = (must_stop || kills).then(|| Box::pin(look()));
                 }
             }
         }
@@ -332,6 +389,7 @@ impl Desk {
         let command = &self.ports.command;
         let (mut stop, mut whole, mut listed) = (Some(stop), Some(whole), None);
         self.ports.note_stop().await;
+        command.disown_calls().await?;
         let inside = self.send(errand)?;
         loop {
             match inside.receive().await?.map(|it| it.0) {
@@ -343,6 +401,8 @@ impl Desk {
                 Some(Event::Stopped) => stop = None,
                 Some(Event::Sweeping { has_died }) => {
                     self.ports.note_stop().await;
+                    // The restart must go on, and in doubt a job fails.
+                    let _ = command.disown_calls().await;
                     command.sweeps.begin(if has_died {
                         whole.take()
                     } else {
@@ -357,13 +417,19 @@ impl Desk {
         }
     }
 
+    /// The table does not say whether a listener on `[::]` takes IPv4 too.
+    fn can_reach(&self, table: &Connections, port: u16) -> bool {
+        table.listens_on(port)
+            && (table.listens_by_ipv4(port) || !block_in_place(|| self.ports.command.sandbox.is_vacant(port)))
+    }
+
     /// It goes on if its client leaves.
     async fn restart(&self, errand: &Errand, replacement: &[OsString]) -> Result<()> {
         let command = &self.ports.command;
         let closed = command.door.close().await;
         let (stop, before) = (command.sweeps.stop(), command.connections().await?);
-        let mut awaited =
-            Vec::from_iter(self.offered.iter().copied().filter(|&port| before.listens_on(port)));
+        let mut awaited = self.offered.clone();
+        awaited.retain(|&port| self.can_reach(&before, port));
         if awaited.is_empty() {
             awaited = self.offered.clone();
         }
@@ -390,7 +456,7 @@ impl Desk {
                 sleep(LOOK_PERIOD).await;
                 continue;
             }
-            awaited.retain(|&port| !now.listens_on(port));
+            awaited.retain(|&port| !self.can_reach(&now, port));
             let Some(port) = awaited.first() else { return Ok(command.gate.pass().await?) };
             ensure!(
                 began.elapsed() < STARTUP_PATIENCE,

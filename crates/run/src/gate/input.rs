@@ -1,11 +1,11 @@
 //! From our standard input to the command's. It is read ahead, on a thread of its own.
 
 use super::stdio::{is_device, write_all};
-use crate::{keyboard, sys};
-use anyhow::{Context, Result};
+use crate::{cuts, keyboard, sys};
+use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::SeekFrom;
+use rustix::fs::{FileType, SeekFrom};
 use rustix::io::Errno;
 use rustix::process::Signal;
 use rustix::stdio::stdin;
@@ -21,6 +21,8 @@ const MAX_LINES_BYTES: usize = 1 << 20;
 const BACKGROUND_POLL: Duration = Duration::from_millis(200);
 /// A read of our input blocks only on a stalled filesystem, or if another process has taken what was there.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a command may take to obey a signal that may have cut its input. It could be waiting for the end of that.
+const CUT_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Nothing tells the feeder of lines that another thread has taken from our terminal.
 const LINES_POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
@@ -37,7 +39,8 @@ struct Taken {
 /// Blocks until our input ends, or the command closes its own. Our terminal is raw while the command has one, so
 /// `note_key` is told of the keys that would have stopped us.
 ///
-/// A pipe cannot pass a failure on. So after one it is left open, and the caller must end the command.
+/// A pipe cannot pass a failure on. So after one it is left open, and the caller must end the command. An end that a
+/// signal may have caused is such a failure.
 pub fn feed_input(command: OwnedFd, mut note_key: impl FnMut(Signal)) -> Result<()> {
     let mut buffer = vec![0; INPUT_CHUNK_BYTES];
     let in_background = || termios::tcgetpgrp(stdin()).is_ok_and(|group| group != rustix::process::getpgrp());
@@ -66,6 +69,14 @@ pub fn feed_input(command: OwnedFd, mut note_key: impl FnMut(Signal)) -> Result<
                 }
             }
             Err(Errno::INTR | Errno::AGAIN) => {}
+            Ok(_) if has_producer() && cuts::may_have_cut_input() => {
+                std::thread::sleep(CUT_PATIENCE);
+                if sys::has_hung_up(command.as_fd()) {
+                    return Ok(());
+                }
+                std::mem::forget(command);
+                bail!("the command was killed, since it outlasted a signal that may have cut its input");
+            }
             // `nohup` leaves an input that cannot be read.
             Ok(_) | Err(Errno::BADF) => return Ok(()),
             // So does a socket that was never connected. A file gives this error when its FUSE daemon has died.
@@ -78,6 +89,17 @@ pub fn feed_input(command: OwnedFd, mut note_key: impl FnMut(Signal)) -> Result<
             }
         }
     }
+}
+
+/// Whether our input ends when another process does.
+fn has_producer() -> bool {
+    let kind = rustix::fs::fstat(stdin()).map(|it| FileType::from_raw_mode(it.st_mode));
+    matches!(kind, Ok(FileType::Fifo | FileType::Socket))
+}
+
+/// Whether our input is `/dev/null`.
+pub fn has_no_input() -> bool {
+    rustix::fs::fstat(stdin()).is_ok_and(|it| is_device(it) && it.st_rdev == rustix::fs::makedev(1, 3))
 }
 
 /// The signals to stop that the command's terminal, if it has one, will make of these keys. An editor reads Ctrl-Z

@@ -4,7 +4,7 @@
 
 use super::Ports;
 use super::ports::STARTUP_PATIENCE;
-use super::relay::{Relay, Undelivered, reset_on_close, taken};
+use super::relay::{FIRST_LOOK, RAREST_LOOK, Relay, Undelivered, reset_on_close, taken};
 use super::source::Source;
 use super::witness::{Client, LastList};
 use crate::sys;
@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 const READ_BYTES: usize = 16 << 10;
@@ -92,9 +92,8 @@ impl Ports {
                 ports.follow(place, async move {
                     let (relay, _visit) =
                         inner_ports.reach_command(Ipv4Addr::LOCALHOST.into(), port, None).await?;
-                    reset_on_close(&relay.inner, true)?;
                     peer.lane.answer();
-                    relay.join(peer).await
+                    relay.end(relay.join(peer).await).await
                 });
             }
         };
@@ -104,7 +103,8 @@ impl Ports {
 
 impl Relay {
     /// Lasts until the peer's run has taken every byte.
-    async fn join(self, PeerLane { lane, receipt }: PeerLane) -> Result<()> {
+    async fn join(&self, PeerLane { lane, receipt }: PeerLane) -> Result<()> {
+        reset_on_close(&self.inner, true)?;
         sys::limit_unsent(self.inner.as_fd(), MAX_UNSENT_BYTES)?;
         let inlet = lane.inlet();
         let (from_peer, to_peer) = tokio::io::split(lane);
@@ -134,6 +134,12 @@ impl Relay {
         let note_delivery = async {
             closed.cancelled().await;
             receipt.delivered().await;
+            let mut pause = FIRST_LOOK;
+            while inlet.backlog_bytes() > 0 {
+                self.call.taken_bytes.store(inlet.offset() - inlet.backlog_bytes(), Relaxed);
+                sleep(pause).await;
+                pause = RAREST_LOOK.min(2 * pause);
+            }
             let is_lost = receipt.is_stranded(sent_bytes.load(Relaxed)) || receipt.is_refused();
             self.call.is_delivered.store(!is_lost, Relaxed);
             std::future::pending().await
@@ -150,6 +156,12 @@ impl Relay {
             } else if receipt.is_refused() {
                 "the run at the other end of a link does not serve that port, or its command does not listen there"
             } else {
+                let is_over = inlet.last().is_some();
+                // Bytes that cross the lane's end are dropped, so only an answer vouches for the last ones.
+                if inlet.backlog_bytes() == 0 && (!is_over || self.inner.is_answered()) {
+                    self.call.taken_bytes.store(inlet.offset(), Relaxed);
+                }
+                ensure!(!is_over || inlet.backlog_bytes() == 0, "the peer has left bytes unread");
                 return joined.map(drop);
             };
             self.give_up(why.into()).await
@@ -191,7 +203,11 @@ impl Relay {
 async fn receive(from_peer: ReadHalf<Lane>, inner: &Source) -> Result<()> {
     let mut from_peer = BufReader::with_capacity(READ_BYTES, from_peer);
     loop {
-        let bytes = from_peer.fill_buf().await?;
+        let bytes = match from_peer.fill_buf().await {
+            Ok(bytes) => bytes,
+            // The other run has counted what we have read as delivered, and our reset would drop some.
+            Err(error) => return Ok(taken(inner, 0).await.and(Err(error))?),
+        };
         let count = bytes.len();
         if count == 0 {
             reset_on_close(inner, false)?;

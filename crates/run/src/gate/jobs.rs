@@ -4,6 +4,7 @@
 use super::source::{CHUNK_BYTES, Source};
 use crate::sandbox::{Sandbox, processes};
 use parking_lot::Mutex;
+use std::collections::HashSet;
 use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -60,6 +61,22 @@ impl Jobs {
         }
     }
 
+    /// It blocks. Marks the job if the command has yet to receive any descriptor, since Linux does not say what that is.
+    /// Call it before [`Self::note_loans`], which finds one that has been received meanwhile.
+    pub fn note_offers(&self, sandbox: &Sandbox, job: &Job) {
+        let has_offer = |process| {
+            let mut sockets =
+                processes::open_files(process).filter(|it| it.1.to_string_lossy().starts_with("socket:"));
+            sockets.any(|(socket, _)| processes::has_descriptors_waiting(process, socket))
+        };
+        job.is_cut.fetch_or(commands_processes(sandbox, &self.started()).any(has_offer), SeqCst);
+    }
+
+    /// It blocks.
+    pub fn commands_files(&self, sandbox: &Sandbox) -> HashSet<PathBuf> {
+        commands_processes(sandbox, &self.started()).flat_map(processes::open_files).map(|it| it.1).collect()
+    }
+
     /// It blocks.
     pub fn is_command_busy(&self, sandbox: &Sandbox) -> bool {
         commands_processes(sandbox, &self.started()).any(processes::is_busy)
@@ -71,7 +88,7 @@ impl Jobs {
 }
 
 impl Job {
-    /// Whether the command had its output when that was stopped, or when the job ended and left processes running.
+    /// Whether the command had its output when that was stopped, or after the job had ended and left processes running.
     pub fn is_cut(&self) -> bool {
         self.is_cut.load(SeqCst)
     }

@@ -26,7 +26,7 @@ mod witness;
 
 pub use errands::Desk;
 pub use hold::Gate;
-pub use input::{feed_input, has_input, rewind_input, take_typed_lines};
+pub use input::{feed_input, has_input, has_no_input, rewind_input, take_typed_lines};
 pub use locks::hold_locks;
 pub use pipes::insulate;
 pub use ports::{BACKLOG, Ports};

@@ -12,7 +12,6 @@ use crate::sandbox::{Sandbox, Tables};
 use crate::sys;
 use crate::volume::Lost;
 use anyhow::{Context, Result};
-use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::net::{self, SocketFlags};
 use std::io::{self, ErrorKind};
@@ -84,7 +83,7 @@ impl Ports {
                     // That it does not listen is news of the command too.
                     return Ok(ports.command.gate.pass().await?);
                 };
-                relay.answer(&outer).await
+                relay.end(relay.answer(&outer).await).await
             }
         })
     }
@@ -108,9 +107,9 @@ impl Ports {
     {
         self.command.calls.add_listener(&listener)?;
         self.accept(listener, move |ports, inner, origin| {
-            let (command, call) = (ports.command.clone(), ports.command.calls.begin(&inner));
-            serve(ports, inner, origin, call.clone())
-                .inspect(move |outcome| command.calls.end(&call, outcome))
+            let (command, call) = (ports.command.clone(), ports.command.calls.begin(&inner, None));
+            let served = serve(ports, inner.clone(), origin, call.clone());
+            async move { command.end_call(&call, &inner, served.await).await }
         })
     }
 
@@ -229,7 +228,8 @@ impl Ports {
                     let inner = prepare(inner.into_std()?.into())?;
                     visit.note_connection(&inner);
                     let origin = Origin { made_after: now.clone(), taken_after: now };
-                    return Ok((Relay::new(self.command.clone(), inner, origin, Arc::default()), visit));
+                    let call = self.command.calls.begin(&inner, Some(port));
+                    return Ok((Relay::new(self.command.clone(), inner, origin, call), visit));
                 }
                 Err(error) if error.kind() == ErrorKind::ConnectionRefused && visit.may_try_again() => {
                     drop(visit);

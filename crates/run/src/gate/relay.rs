@@ -13,7 +13,8 @@ use super::sweeps::{Exposure, Origin, Sweeps};
 use super::target::Target;
 use crate::sandbox::{Connections, Flow, Sandbox, Tables};
 use crate::sys;
-use anyhow::{Result, bail};
+use crate::volume::Lost;
+use anyhow::{Result, bail, ensure};
 use keelbox_machine::PeerWatch;
 use rustix::net::{self, AddressFamily, Shutdown, sockopt};
 use std::io::{self, ErrorKind};
@@ -97,7 +98,12 @@ impl Relay {
         Self { flow, is_late, exposure: Exposure::new(origin, flow), command, inner, call }
     }
 
-    pub async fn answer(self, outer: &Source) -> Result<()> {
+    /// Whoever has made a connection to the command must call it.
+    pub async fn end(&self, outcome: Result<()>) -> Result<()> {
+        self.command.end_call(&self.call, &self.inner, outcome).await
+    }
+
+    pub async fn answer(&self, outer: &Arc<Source>) -> Result<()> {
         self.run(self.command.gate.hold(self.inner.clone()), outer).await
     }
 
@@ -112,12 +118,12 @@ impl Relay {
             () = self.command.stalled(|| 0) => Err(ErrorKind::TimedOut.into()),
         };
         match connected.and_then(prepare) {
-            Ok(outer) => {
-                self.call.outer.get_or_init(|| Arc::downgrade(&outer));
-                self.run(held, &outer).await
-            }
+            Ok(outer) => self.run(held, &outer).await,
             // The peer had accepted it, and has reset it before we looked. A refusal has another error.
-            Err(error) if [ErrorKind::ConnectionReset, ErrorKind::BrokenPipe].contains(&error.kind()) => {
+            Err(error)
+                if [ErrorKind::ConnectionReset, ErrorKind::BrokenPipe].contains(&error.kind())
+                    && !is_unix(&self.inner) =>
+            {
                 Err(error.into())
             }
             Err(error) if self.inner.has_spoken() && !self.can_be_told().await => {
@@ -127,7 +133,8 @@ impl Relay {
         }
     }
 
-    async fn run(&self, held: Held, outer: &Source) -> Result<()> {
+    async fn run(&self, held: Held, outer: &Arc<Source>) -> Result<()> {
+        self.call.outer.get_or_init(|| Arc::downgrade(outer));
         [&self.inner, outer].iter().try_for_each(|socket| reset_on_close(socket, true))?;
         // The command's own probes reach only us.
         let watch = (!is_unix(outer)).then(|| PeerWatch::new(outer.as_fd())).transpose()?;
@@ -137,11 +144,27 @@ impl Relay {
         let closed = CancellationToken::new();
         let outward = async { self.outward(held, outer).await.map(|()| closed.cancel()) };
         let Err(error) = tokio::try_join!(outward, self.inward(outer, &closed)) else { return Ok(()) };
+        self.call.taken_bytes.store(self.taken_bytes(outer), SeqCst);
+        // No reset can tell the command, which will read an ordinary end.
+        if is_unix(&self.inner) && !error.is::<Lost>() && self.inner.bytes_so_far() > self.taken_bytes(outer)
+        {
+            bail!(Undelivered(format!("a peer left before it had taken every byte: {error}")));
+        }
         let has_vanished = watch.is_some_and(|it| it.has_given_up()) || outer.has_timed_out();
         if has_vanished && !closed.is_cancelled() && self.inner.has_spoken() && !self.can_be_told().await {
             bail!(Undelivered("a peer stopped answering before it had taken every byte".into()));
         }
         Err(error)
+    }
+
+    /// A Unix socket says only whether its peer has read all.
+    fn taken_bytes(&self, outer: &Source) -> u64 {
+        match sys::untaken_bytes(outer.as_fd()) {
+            Ok(untaken) if !is_unix(outer) || untaken == 0 && !outer.was_reset() => {
+                self.call.sent_bytes.load(SeqCst).saturating_sub(untaken as u64)
+            }
+            _ => 0,
+        }
     }
 
     async fn outward(&self, mut held: Held, outer: &Source) -> Result<()> {
@@ -161,7 +184,10 @@ impl Relay {
         }
         net::shutdown(outer, Shutdown::Write)?;
         // The close counts as one.
+        self.call.sent_bytes.fetch_add(1, SeqCst);
         self.patiently(outer, taken(outer, 1)).await?;
+        // Its queue is emptied when its peer dies, too.
+        ensure!(!is_unix(outer) || !outer.was_reset(), "the peer has left bytes unread");
         reset_on_close(outer, false)?;
         self.call.is_delivered.store(true, SeqCst);
         if is_unix(&self.inner) { Ok(()) } else { Ok(self.probe_inner()?) }
@@ -211,12 +237,7 @@ impl Relay {
 
     /// Whether the command will learn of a reset.
     pub async fn can_be_told(&self) -> bool {
-        if is_unix(&self.inner) {
-            return !sys::has_hung_up(self.inner.as_fd()) && !self.command.ending.is_cancelled();
-        }
-        let now = self.command.connections().await;
-        let has_owner = |flow| now.is_ok_and(|now| now.has_owner(flow));
-        self.inner.was_reset() || (self.flow.is_some_and(has_owner) && !self.command.ending.is_cancelled())
+        self.command.is_held(self.flow).await || !is_unix(&self.inner) && self.inner.was_reset()
     }
 
     async fn patiently(&self, outer: &Source, work: impl Future<Output = io::Result<()>>) -> Result<()> {

@@ -29,7 +29,7 @@ pub enum Order {
     Socket,
     /// Ctrl-Z was typed, or SIGTSTP sent.
     Suspend,
-    /// A job's input was cut. The channel is closed once all its processes have been sent SIGKILL.
+    /// A job's input was cut, or it has not obeyed a stop. The channel is closed once all its processes have been sent SIGKILL.
     Kill,
 }
 
@@ -65,7 +65,11 @@ pub enum Event {
     /// The command has ended. Its other processes are killed at the next [`Order::Proceed`].
     Ended(Ending),
     /// A job has ended. [`Order::Proceed`] then gets [`Event::Left`].
-    Exited(Ending, Rest),
+    Exited {
+        ending: Ending,
+        rest: Rest,
+        is_output_open: bool,
+    },
     Left(Rest),
     /// An old command has had SIGTERM. It is looked at after the next [`Order::Proceed`].
     Stopping,

@@ -6,11 +6,12 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, openat};
 use rustix::io::Errno;
 use rustix::net;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::{AsFd, OwnedFd};
+use std::path::{Path, PathBuf};
 
 /// The states in which an end has not been closed for writing: `ESTABLISHED`, `SYN_SENT`, `SYN_RECV` and `CLOSE_WAIT`.
 const OPEN_STATES: [&str; 4] = ["01", "02", "03", CLOSE_WAIT];
@@ -30,6 +31,12 @@ impl Flow {
         Some(Self { command, gate: net::getsockname(&gates_end).ok()?.try_into().ok()? })
     }
 
+    /// The same, even after a reset. `None` for a Unix socket.
+    pub fn once_of(gates_end: impl AsFd) -> Option<Self> {
+        let gate = net::getsockname(&gates_end).ok()?.try_into().ok()?;
+        Some(Self { command: crate::sys::last_peer(gates_end.as_fd())?, gate })
+    }
+
     /// The table lists the gate's end under this.
     fn reversed(self) -> Self {
         Self { command: self.gate, gate: self.command }
@@ -41,7 +48,8 @@ pub struct Connections(HashMap<Flow, End>);
 struct End {
     is_closed: bool,
     has_had_close: bool,
-    has_owner: bool,
+    /// It is 0 if no process has it.
+    inode: u64,
     has_read_all: bool,
 }
 
@@ -84,23 +92,29 @@ impl Connections {
     /// Whether the connection was there, though the gate had yet to accept it and no process had the command's end.
     pub fn is_abandoned_in_backlog(&self, flow: Flow) -> bool {
         let ends = [flow, flow.reversed()].map(|it| self.0.get(&it));
-        ends.iter().any(Option::is_some) && ends.iter().flatten().all(|end| !end.has_owner)
+        ends.iter().any(Option::is_some) && ends.iter().flatten().all(|end| end.inode == 0)
     }
 
     /// Those to any of these `listeners` of the gate's that it has yet to accept or to close.
     pub fn calls<'a>(&'a self, listeners: &'a [SocketAddr]) -> impl Iterator<Item = Flow> + 'a {
-        let gates_ends = self.0.iter().filter(|(_, end)| end.has_owner || !end.is_closed);
+        let gates_ends = self.0.iter().filter(|(_, end)| end.inode != 0 || !end.is_closed);
         gates_ends
             .map(|(it, _)| it.reversed())
             .filter(|it| listeners.contains(&it.gate) && it.command.port() != 0)
     }
 
-    /// Whether the gate could connect to this port.
+    /// Whether the gate could connect to this port, if each listener on `[::]` took IPv4 too.
     pub fn listens_on(&self, port: u16) -> bool {
-        let is_reached = |ip: IpAddr| ip.is_unspecified() || ip == Ipv4Addr::LOCALHOST;
-        self.0
-            .keys()
-            .any(|it| it.gate.port() == 0 && it.command.port() == port && is_reached(it.command.ip()))
+        self.listeners(port).next().is_some()
+    }
+
+    pub fn listens_by_ipv4(&self, port: u16) -> bool {
+        self.listeners(port).any(|ip| ip.is_ipv4())
+    }
+
+    fn listeners(&self, port: u16) -> impl Iterator<Item = IpAddr> {
+        let listeners = self.0.keys().filter(move |it| it.gate.port() == 0 && it.command.port() == port);
+        listeners.map(|it| it.command.ip()).filter(|&ip| ip.is_unspecified() || ip == Ipv4Addr::LOCALHOST)
     }
 
     /// Whether the command's end was open, and had nothing left to read.
@@ -110,7 +124,12 @@ impl Connections {
 
     /// Whether a process still has the command's end, if only to read from it.
     pub fn has_owner(&self, flow: Flow) -> bool {
-        self.0.get(&flow).is_some_and(|end| end.has_owner)
+        self.0.get(&flow).is_some_and(|end| end.inode != 0)
+    }
+
+    /// Whether the command's end is among these open files.
+    pub fn is_among(&self, flow: Flow, files: &HashSet<PathBuf>) -> bool {
+        self.0.get(&flow).is_some_and(|end| files.contains(Path::new(&format!("socket:[{}]", end.inode))))
     }
 }
 
@@ -119,13 +138,13 @@ fn row(line: &str) -> Option<(Flow, End)> {
     let mut fields = line.split_whitespace().skip(1);
     let flow = Flow { command: address(fields.next()?)?, gate: address(fields.next()?)? };
     let (state, has_read_all) = (fields.next()?, fields.next()?.ends_with(":00000000"));
-    let has_owner = fields.nth(4)? != "0";
+    let inode = fields.nth(4)?.parse().ok()?;
     Some((
         flow,
         End {
             is_closed: !OPEN_STATES.contains(&state),
             has_had_close: state == CLOSE_WAIT,
-            has_owner,
+            inode,
             has_read_all,
         },
     ))

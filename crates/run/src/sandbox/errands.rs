@@ -22,6 +22,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Resource, Rlimit, Signal};
 use serde::{Deserialize, Serialize};
+use std::collections::HashSet;
 use std::ffi::OsString;
 use std::fs::File;
 use std::os::fd::AsFd;
@@ -163,10 +164,14 @@ impl Runner {
     /// Passes signals on until the job has ended, and gives its [outcome](Shepherd::outcome).
     fn follow(&self, channel: &Channel, shepherd: &Shepherd) -> Result<(Ending, bool)> {
         let (job, suspension) = (shepherd.job, Suspension::default());
+        // The statuses of the signals that have gone to its first process alone.
+        let mut lone_deaths = HashSet::new();
         while !has_news(shepherd, channel)? {
             match channel.receive().ok().flatten().map(|it| it.0) {
                 Some(Order::Signal { number, group }) => {
-                    Signal::from_named_raw(number).into_iter().for_each(|it| children::send(job, it, group));
+                    let Some(signal) = Signal::from_named_raw(number) else { continue };
+                    children::send(job, signal, group);
+                    lone_deaths.extend((!group).then_some(killed_by(number)));
                 }
                 // No shell is there to resume it.
                 Some(Order::Suspend) => suspension.note_key(move || {
@@ -181,11 +186,18 @@ impl Runner {
                 _ => {
                     // As when a terminal hangs up.
                     [Signal::HUP, Signal::CONT].into_iter().for_each(|it| children::send(job, it, true));
+                    // A restart spares one that lives on.
+                    shepherd.outcome();
                     anyhow::bail!("it was called off");
                 }
             }
         }
-        Ok(shepherd.outcome())
+        let (ending, has_left_any) = shepherd.outcome();
+        // It was a wrapper, whose work has heard nothing.
+        if has_left_any && lone_deaths.contains(&ending.status) {
+            self.kill(shepherd)?;
+        }
+        Ok((ending, has_left_any))
     }
 
     fn kill(&self, shepherd: &Shepherd) -> Result<()> {
@@ -203,7 +215,7 @@ impl Runner {
         let look = || if outputs.iter().any(Output::is_open) { Rest::Lent } else { Rest::Nothing };
         let (ending, has_left_any) = outcome;
         let mut rest = if has_left_any { Rest::Processes } else { look() };
-        channel.send(&Event::Exited(ending, rest), None)?;
+        channel.send(&Event::Exited { ending, rest, is_output_open: look() == Rest::Lent }, None)?;
         job.followed = None;
         loop {
             if rest == Rest::Processes && has_news(&job.shepherd, channel)? {

@@ -166,6 +166,7 @@ impl Sandbox {
             )
         };
         drop((inner_orders, inner_events, inner_syncs, inner_drops, inner_flushes, inner_life));
+        crate::cuts::start_taker()?;
         process::waitpid(Some(middle), WaitOptions::empty())?;
         let pid = match events.receive()? {
             Some((Event::Forked(pid), _)) => Pid::from_raw(pid).context("the sandbox has no process")?,
@@ -269,6 +270,14 @@ impl Sandbox {
         sys::allow_any_source(socket.as_fd())?;
         rustix::net::bind(&socket, &SocketAddrV4::new(clients::seen_as(client), 0))?;
         Ok(socket)
+    }
+
+    /// Whether it is certain that no listener has this port of 127.0.0.1. Unlike a connection, this does not show.
+    pub fn is_vacant(&self, port: u16) -> bool {
+        self.socket().is_ok_and(|socket| {
+            rustix::net::sockopt::set_socket_reuseaddr(&socket, true).is_ok()
+                && rustix::net::bind(&socket, &SocketAddrV4::new(std::net::Ipv4Addr::LOCALHOST, port)).is_ok()
+        })
     }
 
     fn socket(&self) -> Result<OwnedFd> {

@@ -52,6 +52,12 @@ pub fn can_write(process: u32, descriptor: RawFd) -> bool {
         .is_ok_and(|it| !it.permissions().readonly())
 }
 
+/// Whether any descriptor waits in this Unix socket, or in its backlog, to be received.
+pub fn has_descriptors_waiting(process: u32, socket: RawFd) -> bool {
+    let info = fs::read_to_string(format!("/proc/{process}/fdinfo/{socket}")).unwrap_or_default();
+    info.lines().filter_map(|line| line.strip_prefix("scm_fds:")).any(|count| count.trim() != "0")
+}
+
 /// Whether we may not look at its files.
 pub fn is_hidden(process: u32) -> bool {
     fs::read_link(format!("/proc/{process}/cwd"))
