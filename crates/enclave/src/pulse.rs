@@ -12,6 +12,7 @@ use keelbox_ledger_client::Thaw;
 use keelbox_machine::Rare;
 use tokio::{
     sync::watch,
+    task::coop::has_budget_remaining,
     time::{Instant, sleep},
 };
 
@@ -118,7 +119,7 @@ impl Pulse {
     /// For a socket that was `empty` then.
     pub fn vigil(&self, empty: Instant) -> Vigil {
         let (beats, calmed) = (self.beats.clone(), self.calmed.subscribe());
-        Vigil { beats, calmed, empty, calming: Rare::new(Box::pin(ready(()))) }
+        Vigil { beats, calmed, empty, unheard: None, calming: Rare::new(Box::pin(ready(()))) }
     }
 }
 
@@ -128,12 +129,20 @@ pub struct Vigil {
     calmed: watch::Receiver<()>,
     /// When its socket was last known to be empty.
     empty: Instant,
+    /// When its task was woken for a turn in which it could not look at the socket, if it has not looked since.
+    unheard: Option<Instant>,
     /// Has an idle connection look at its socket after a pause.
     calming: Rare<dyn Future<Output = ()> + Send + Sync>,
 }
 
 impl Vigil {
-    pub fn note_silence(&mut self, context: &mut Context) {
+    /// A read has given nothing. Says whether the socket is empty: a task that has spent its budget is told that of every socket.
+    pub fn note_silence(&mut self, context: &mut Context) -> bool {
+        if !has_budget_remaining() {
+            self.unheard = self.unheard.or_else(keelbox_shares::woken);
+            return false;
+        }
+        self.unheard = None;
         while self.calming.poll(context).is_ready() {
             self.calmed.mark_unchanged();
             let mut calmed = self.calmed.clone();
@@ -147,22 +156,19 @@ impl Vigil {
         if self.beats.at(now).calm <= now {
             self.empty = now;
         }
+        true
     }
 
     pub fn woke(&self) -> Instant {
         self.beats.at(Instant::now()).woke
     }
 
-    /// The same, counting the wait of the running task for its turn, which on a flooded host is the longest.
-    pub fn earliest_arrival_in_turn(&self) -> Instant {
-        let earliest = self.earliest_arrival();
-        keelbox_shares::woken().map_or(earliest, |woken| woken.max(self.empty).min(earliest))
-    }
-
-    /// The earliest time at which input can have come that the connection was listening for.
+    /// The earliest time at which input can have come that the connection was listening for. That counts a pause, and the wait of the
+    /// running task for its turn.
     pub fn earliest_arrival(&self) -> Instant {
         let now = Instant::now();
         let Beats { paused, calm, .. } = self.beats.at(now);
-        if self.empty < calm { self.empty.max(paused) } else { now }
+        let woken = self.unheard.or_else(keelbox_shares::woken).unwrap_or(now);
+        self.empty.max(if self.empty < calm { paused.min(woken) } else { woken })
     }
 }

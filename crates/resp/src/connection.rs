@@ -18,7 +18,6 @@ use keelbox_enclave::{
 use keelbox_machine::{Rare, Stream};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
-    task::coop::has_budget_remaining,
     time::{Instant, timeout, timeout_at},
 };
 use tokio_util::{sync::WaitForCancellationFutureOwned, task::task_tracker::TaskTrackerToken};
@@ -121,7 +120,7 @@ impl Connection {
             return Poll::Ready(Ok(Some(outcome)));
         }
         let alarm = clock.next.into_iter().chain(self.conversation.next_turn()).min();
-        claim_overdue_turn(alarm);
+        claim_overdue_turn(alarm, self.conversation.is_urgent());
         if was_stranger && self.bound.is_some() {
             // The requests that follow take the tenant's time.
             context.waker().wake_by_ref();
@@ -132,11 +131,13 @@ impl Connection {
         Poll::Pending
     }
 
-    /// A backlog that is being refused is read several times in a turn, so that its refusals share a write.
+    /// A backlog that is being refused is read several times in a turn, so that its refusals share a write. A blocking command that has waited
+    /// is read past, to the close that may follow it.
     fn receive_all(&mut self, context: &mut Context) -> bool {
         let has_come = self.receive(context);
         for _ in 1..REFUSING_READS {
-            if !(has_come && self.conversation.is_refusing() && self.receive(context)) {
+            let reads_on = || self.conversation.is_refusing() || self.conversation.has_stale_attempt();
+            if !(has_come && reads_on() && self.receive(context)) {
                 break;
             }
         }
@@ -153,16 +154,14 @@ impl Connection {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
                 self.conversation.note_input(
                     buffer.filled(),
-                    self.vigil.earliest_arrival_in_turn(),
+                    self.vigil.earliest_arrival(),
                     self.vigil.woke(),
                 );
             }
             Poll::Ready(_) => self.conversation.note_end_of_input(),
             Poll::Pending => {
-                // A task that has spent its budget is told that every socket is empty.
-                if has_budget_remaining() {
+                if self.vigil.note_silence(context) {
                     self.conversation.note_silence();
-                    self.vigil.note_silence(context);
                 }
                 return false;
             }
@@ -229,8 +228,8 @@ impl Connection {
             conversation.see_off();
         }
         let Some((route, _)) = &mut self.route else { return false };
-        let means =
-            Means { clock, charge, unsent_bytes: conversation.unread_bytes(), is_out_of_touch: false };
+        let (unsent_bytes, is_out_of_touch) = (conversation.unread_bytes(), conversation.is_forsaken());
+        let means = Means { clock, charge, unsent_bytes, is_out_of_touch };
         route.exchange(context, conversation, || server.enclave.env().pulse().woke(), means).unwrap_or_else(
             |ending| {
                 (self.lost, self.heir) = match self.route.take() {

@@ -165,7 +165,7 @@ impl Conversation {
         let asked = &self.asked[self.exchange.sent];
         let (deadline, bytes) = (self.flight.since(asked.arrival) + PATIENCE, asked.commands_bytes());
         let terms = Terms {
-            may_write: self.clock.now < deadline && asked.arrival.earliest >= woke(),
+            may_write: self.clock.now < deadline && asked.arrival.earliest >= woke() && !self.is_forsaken(),
             is_urgent: self.is_urgent(),
             is_renewable: self.habits.time_out != TimeOut::WholeFlight,
             is_billed: asked.is_billed,

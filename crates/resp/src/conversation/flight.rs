@@ -9,7 +9,7 @@
 //!   does the rest of a flight that the pause has backed up in its client's socket.
 //! - What may be a flight's [first reply](super::first) invites a resend only if the flight has ended, and had no effect.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use keelbox_enclave::PATIENCE;
 use tokio::time::Instant;
@@ -25,6 +25,10 @@ const DRAINED: Duration = Duration::from_secs(1);
 const LONG: Duration = Duration::from_millis(1500);
 /// The most that the wait for one reply counts towards that.
 const STEP: Duration = Duration::from_millis(500);
+/// A flight that has all come is slow by itself only if replies are still coming when it is this old.
+const LAST_CALL: Duration = Duration::from_secs(3);
+/// A client whose socket is full may get no room in it until so many times so many bytes have been read.
+const UNBLOCKING: (usize, usize) = (8, 256 << 10);
 
 /// When requests came.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,6 +55,7 @@ pub struct Flight {
     pub haste: Duration,
     /// For how long the flight's replies have kept coming, and until when.
     flowed: (Duration, Instant),
+    began: Instant,
     /// A client that gave up now might send a write again.
     pub has_written: bool,
     /// An event loop may have left the reply unread, whatever it has sent since.
@@ -62,6 +67,8 @@ pub struct Flight {
     listening_since: Instant,
     /// What has been read since the socket was last found empty before it.
     pub burst_bytes: usize,
+    /// When the socket was last empty, or last had [enough](UNBLOCKING) taken from it, and when each step since then was read.
+    unblocked: (Instant, VecDeque<Instant>),
     /// How much of the newest input counts as having waited through a long pause.
     stale_bytes: usize,
 }
@@ -74,12 +81,14 @@ impl Flight {
             renewed: began,
             haste: Duration::ZERO,
             flowed: (Duration::ZERO, now),
+            began: now,
             has_written: false,
             has_ever_written: false,
             active: now,
             is_listening: false,
             listening_since: now,
             burst_bytes: 0,
+            unblocked: (now, VecDeque::new()),
             stale_bytes: 0,
         }
     }
@@ -97,7 +106,8 @@ impl Flight {
     /// are unknown, or it could never finish.
     pub fn note_progress(&mut self, time_out: TimeOut, now: Instant) {
         self.flowed = (self.flowed.0 + STEP.min(now - self.flowed.1), now);
-        if time_out == TimeOut::EachReply || time_out == TimeOut::Unknown && self.flowed.0 >= LONG {
+        let is_long = || self.flowed.0 >= LONG && (!self.is_listening || now >= self.began + LAST_CALL);
+        if time_out == TimeOut::EachReply || time_out == TimeOut::Unknown && is_long() {
             self.renew(now);
         }
     }
@@ -105,6 +115,25 @@ impl Flight {
     pub fn note_silence(&mut self, now: Instant) {
         if !std::mem::replace(&mut self.is_listening, true) {
             self.listening_since = now;
+        }
+        self.unblocked.0 = now;
+    }
+
+    /// Since when its client may have had no room to send more.
+    pub fn blocked_since(&self) -> Option<Instant> {
+        (!self.is_listening).then_some(self.unblocked.0)
+    }
+
+    /// Call it before `bytes` are added to the burst.
+    fn note_intake(&mut self, bytes: usize, now: Instant) {
+        let ((since, steps), (count, step_bytes)) = (&mut self.unblocked, UNBLOCKING);
+        if self.is_listening {
+            (*since, *steps) = (now, VecDeque::new());
+        } else if self.burst_bytes % step_bytes + bytes >= step_bytes {
+            steps.push_back(now);
+            if steps.len() > count {
+                *since = steps.pop_front().map_or(*since, |step| step.max(*since));
+            }
         }
     }
 
@@ -119,10 +148,11 @@ impl Flight {
     ) {
         self.has_written &= is_owed || now < self.active + PATIENCE;
         self.active = now;
+        self.note_intake(bytes, now);
         self.burst_bytes = if self.is_listening { bytes } else { self.burst_bytes.saturating_add(bytes) };
         if std::mem::take(&mut self.is_listening) {
             if !is_owed {
-                self.flowed = (Duration::ZERO, now);
+                (self.flowed, self.began) = ((Duration::ZERO, now), now);
             }
             let is_draining = self.stale_bytes >= BACKED_UP_BYTES
                 && now < (self.listening_since + DRAINED).min(woke + PATIENCE);

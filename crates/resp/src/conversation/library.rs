@@ -34,7 +34,7 @@ pub enum TimeOut {
 pub struct Habits {
     pub time_out: TimeOut,
     /// It may give the sending of a whole pipeline one time-out. redis-py's asyncio client does, and nothing tells that from
-    /// its blocking one.
+    /// its blocking one, which times each wait for room in its socket.
     pub times_its_sending: bool,
     /// It may do that over TLS too. From Python 3.11, asyncio takes a whole pipeline off its hands at once there. So that leaves
     /// the releases that have a default time-out and still run on 3.10.

@@ -22,6 +22,8 @@ pub struct Driver {
     pub around: Surroundings,
     pub woke: Instant,
     pub is_reading: bool,
+    /// The client has more to send, so its socket is never found empty.
+    pub is_sending: bool,
     pub heard: Vec<u8>,
     pub socket_bytes: u64,
 }
@@ -31,8 +33,15 @@ impl Driver {
         let now = Instant::now();
         let around = Surroundings { now, has_room: true, has_room_to_spare: false };
         let conversation = Conversation::new(1, now, now);
-        let mut driver =
-            Self { conversation, around, woke: now, is_reading: true, heard: Vec::new(), socket_bytes: 0 };
+        let mut driver = Self {
+            conversation,
+            around,
+            woke: now,
+            is_reading: true,
+            is_sending: false,
+            heard: Vec::new(),
+            socket_bytes: 0,
+        };
         driver.send(b"AUTH alice secret\n");
         driver.find_owner();
         assert_eq!(std::mem::take(&mut driver.heard), b"+OK\r\n");
@@ -44,7 +53,7 @@ impl Driver {
         let it = &mut self.conversation;
         loop {
             let mut has_moved = it.begin_turn(self.around);
-            if it.readable_bytes(false) > 0 {
+            if it.readable_bytes(false) > 0 && !self.is_sending {
                 it.note_silence();
             }
             has_moved |= it.judge(self.socket_bytes) | it.judge_starving(|| false);

@@ -32,7 +32,8 @@ const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
 /// of a default share, and in a run, whose memory is the client's own.
 const MAX_HURRIED_BYTES: (usize, usize) = (128 << 20, 1 << 30);
 /// Once such a client's pipeline is this old, it is read as fast as it comes. After the second time, it is refused if it does not
-/// fit. That leaves 2 s of the client's 5 to skip the rest.
+/// fit. That leaves 2 s of the client's 5 to skip the rest. Where only each wait for room is timed, both happen once that has lasted
+/// for the second time.
 const HURRY: (Duration, Duration) = (Duration::from_millis(1500), Duration::from_secs(3));
 /// What its unread replies may then grow by in one turn.
 const JAM_STEP_BYTES: usize = 1 << 20;
@@ -69,15 +70,27 @@ impl Conversation {
         self.around.has_room && self.inbox.held_bytes() < limit_bytes
     }
 
-    /// Whether a client that times its sending has been at a pipeline for this long, and would repeat a write if it gave up.
-    fn has_sent_for(&mut self, time: Duration) -> bool {
-        let Some(since) = self.outbox.first.long_since() else { return false };
-        (self.habits.times_its_sending_over_tls
-            || self.habits.times_its_sending && self.habitat != Habitat::Host)
+    /// Whether a client that times its sending is to be read as fast as it sends, and whether what does not fit is then refused.
+    /// Only one that would repeat a write if it gave up is.
+    fn judge_hurry(&mut self) -> (bool, bool) {
+        let is_at_stake = self.habits.times_its_sending
             && self.flight.has_written
-            && (self.is_owed() || !self.is_between_requests())
-            && self.clock.is_past(since + time)
-            && (self.outbox.first.may_have_effect || self.awaits_write())
+            && (self.is_owed() || !self.is_between_requests());
+        let Some(began) = self.outbox.first.long_since().filter(|_| is_at_stake) else {
+            return (false, false);
+        };
+        let (is_hurried, is_late) = if self.habits.times_its_sending_over_tls || self.habitat != Habitat::Host
+        {
+            let is_hurried = self.clock.is_past(began + HURRY.0);
+            (is_hurried, is_hurried && self.clock.is_past(began + HURRY.1))
+        } else {
+            // Each wait for room in its socket has a time-out of its own. Once a part is refused, so is the rest.
+            let is_late = self.inbox.is_counting && self.inbox.is_hurried
+                || self.flight.blocked_since().is_some_and(|since| self.clock.is_past(since + HURRY.1));
+            (is_late, is_late)
+        };
+        let may_repeat = is_hurried && (self.outbox.first.may_have_effect || self.awaits_write());
+        (may_repeat, may_repeat && is_late)
     }
 
     /// Takes what has been read. If it was being listened for, it came no sooner than `earliest`. This host last `woke`
@@ -123,8 +136,8 @@ impl Conversation {
     /// and at last refused. One that times its sending is read ahead and then refused, stuck or not.
     pub(super) fn set_unread_limit(&mut self) {
         self.unread_limit = if self.around.has_room { UNREAD_BYTES } else { 1 };
-        self.inbox.is_hurried = self.has_sent_for(HURRY.0);
-        let is_late = self.inbox.is_hurried && self.has_sent_for(HURRY.1);
+        let is_late;
+        (self.inbox.is_hurried, is_late) = self.judge_hurry();
         self.inbox.is_counting &= is_late || self.stall.is_unrelieved();
         self.inbox.is_overflowing = false;
         if self.may_read_ahead() || self.tenant.is_none() || self.inbox.last_words.is_some() {

@@ -224,20 +224,28 @@ fn replies_give_an_unknown_client_more_time_only_once_its_pipeline_has_proved_lo
     }
 }
 
-/// B1011, a limit. A client with one time-out sends the same bytes as one that allows each reply 5 s.
+/// B1011. A client with one time-out sends the same bytes as one that allows each reply 5 s. So a pipeline that is still moving when it
+/// would have to be refused, or is still being sent, is let go on.
 #[test]
-fn a_pipeline_that_flows_and_then_stalls_is_answered_within_four_seconds_of_its_last_reply() {
-    let mut driver = Driver::asking(&("GET a\n".repeat(20) + "INCR a\n"));
-    for _ in 0..20 {
-        driver.sent();
-        driver.wait(100 * MOMENT);
-        driver.succeed();
+fn a_pipeline_that_flows_and_then_stalls_is_answered_within_one_time_out_unless_it_passes_for_a_load() {
+    for (replies, is_sending, is_load) in
+        [(20, false, false), (29, false, false), (30, false, true), (20, true, true)]
+    {
+        let mut driver = Driver::logged_in();
+        driver.is_sending = is_sending;
+        driver.send(("GET a\n".repeat(replies) + "INCR a\n").as_bytes());
+        for _ in 0..replies {
+            driver.sent();
+            driver.wait(100 * MOMENT);
+            driver.succeed();
+        }
+        let tenths = (0..100).position(|_| {
+            driver.wait(100 * MOMENT);
+            driver.conversation.note_owners_silence().is_err()
+        });
+        let counted = tenths.map(|it| it + 1 + if is_load { 0 } else { replies });
+        assert_eq!(counted.map(|it| it as u32 * 100 * MOMENT), Some(OWNER_PATIENCE), "{replies}");
     }
-    let tenths = (0..100).position(|_| {
-        driver.wait(100 * MOMENT);
-        driver.conversation.note_owners_silence().is_err()
-    });
-    assert_eq!(tenths.map(|it| (it as u32 + 1) * 100 * MOMENT), Some(OWNER_PATIENCE));
 }
 
 #[test]
@@ -463,6 +471,53 @@ fn a_host_slows_down_the_releases_of_redis_py_that_do_not_time_their_sending() {
         }
         let told = driver.told();
         assert_eq!((told.split(' ').count(), told.contains("-TRYAGAIN")), (count, false), "{version}");
+    }
+}
+
+/// B3006. Linux wakes a client whose socket is full once a third of its 4 MiB has gone.
+#[test]
+fn redis_py_never_waits_five_seconds_for_room_and_is_refused_only_if_its_load_is_too_slow_to_keep() {
+    let (request, count, waking) = (array(&["SET", "k", &"x".repeat(4000)]), 6000, 400);
+    for (has_room, answers_per_step, is_kept) in [(false, 1, false), (false, 20, true), (true, 1, true)] {
+        let mut driver = Driver::asking("CLIENT SETINFO LIB-NAME redis-py\nCLIENT SETINFO LIB-VER 8.2.1\n");
+        driver.told();
+        (driver.around.has_room, driver.is_sending) = (has_room, true);
+        let mut read = Vec::new();
+        while read.len() < count || driver.conversation.is_owed() {
+            for _ in 0..answers_per_step {
+                while read.len() < count && driver.conversation.readable_bytes(false) > 0 {
+                    driver.is_sending = read.len() + 1 < count;
+                    driver.send(request.as_bytes());
+                    read.push(driver.around.now);
+                }
+                driver.sent();
+                if driver.conversation.has_sent_any() {
+                    driver.succeed();
+                }
+            }
+            driver.wait(100 * MOMENT);
+        }
+        assert!(read.windows(waking).all(|it| it[waking - 1] < it[0] + PATIENCE), "it has given up");
+        let told = driver.told();
+        assert_eq!((told.split(' ').count(), !told.contains("-TRYAGAIN")), (count, is_kept), "{has_room}");
+        assert!(!told.contains("-TRYAGAIN :1"), "nothing runs behind a refusal");
+    }
+}
+
+/// B3200
+#[test]
+fn a_blocking_pop_that_has_waited_for_its_turn_takes_nothing_for_a_client_that_has_left() {
+    for (requests, waited, sent) in [
+        ("BLPOP a 0\n", SECOND, " (late)"),
+        ("BLPOP a 0\n", Duration::ZERO, ")"),
+        ("LPOP a\n", SECOND, "lpop"),
+    ] {
+        let mut driver = Driver::logged_in();
+        driver.wait(SECOND);
+        driver.send_since(requests.as_bytes(), driver.around.now - waited);
+        driver.conversation.note_end_of_input();
+        let order = driver.sent();
+        assert!(order.ends_with(sent) && order.contains("late") == sent.contains("late"), "{order}");
     }
 }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelbox_enclave::{Error, PATIENCE};
+use keelbox_enclave::{Error, OVERDUE, PATIENCE};
 use tokio::time::Instant;
 
 use super::{Conversation, Habitat, Stage, dispatch::may_name_write, flight::Arrival, outage::Owner};
@@ -63,6 +63,19 @@ impl Conversation {
     /// Whether the client waits, and no attempt is under way.
     pub(super) fn is_between_attempts(&self) -> bool {
         matches!(&self.stage, Stage::Blocking(wait) if wait.pause.is_some())
+    }
+
+    /// Whether only an attempt awaits its answer, and this host has kept that waiting. Its client may have left meanwhile.
+    pub fn has_stale_attempt(&self) -> bool {
+        matches!(self.stage, Stage::Blocking(_))
+            && self.asked.len() == 1
+            && matches!(self.asked[0].batch.kind, Kind::Blocking(_))
+            && self.clock.now >= self.asked[0].arrival.since + OVERDUE
+    }
+
+    /// The same if it has, so that the attempt must take nothing. One that closes its side at once may still be reading.
+    pub fn is_forsaken(&self) -> bool {
+        self.inbox.last_words.is_some() && self.has_stale_attempt()
     }
 
     /// The oldest request must be an attempt.

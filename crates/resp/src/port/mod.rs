@@ -26,7 +26,7 @@ use keelbox_shares::Shares;
 use keelbox_volume::lane::Lane;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
-    task::coop::{consume_budget, has_budget_remaining},
+    task::coop::consume_budget,
     time::{Instant, sleep, timeout},
 };
 
@@ -309,9 +309,8 @@ impl<W: Way> Guest<'_, W> {
                 self.conversation.note_end_of_input();
             }
             Poll::Pending => {
-                if has_budget_remaining() {
+                if self.vigil.note_silence(context) {
                     self.conversation.note_silence();
-                    self.vigil.note_silence(context);
                     self.unacknowledged.take_if(|since| clock.is_past(*since + ACKNOWLEDGEMENT));
                     if !self.conversation.is_owed() {
                         self.rested_failures = self.conversation.failed_writes;

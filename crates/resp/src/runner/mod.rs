@@ -36,7 +36,7 @@ use self::{
     job::{Job, Progress, Ran, Step},
     mail::{Mail, Withdrawal},
     once::{Entered, Once, Reads, Sitting},
-    pacing::{Pacing, Verdict},
+    pacing::{Pacing, Verdict, is_overloaded_for},
     previews::Previews,
     task::{Outcome, Task},
     turn::{TURN, Waiter},
@@ -44,7 +44,7 @@ use self::{
 use crate::{
     Server,
     batch::{Answer, Footing, Kind, Order, Watches},
-    clock::Clock,
+    clock::{Clock, ROOM_POLL},
     commands::Command,
     keyspace::{AwaitsStart, Wait, Watched},
     prefetch::MAX_PARTS,
@@ -160,7 +160,8 @@ pub struct Means<'a> {
     pub charge: &'a mut Charge,
     /// The answers that have been taken, and have yet to leave this host.
     pub unsent_bytes: usize,
-    /// The client's host has been paused or cut off, so only that knows whether the client still waits for its writes.
+    /// The client's host has been paused or cut off, so only that knows whether the client still waits for its writes. Or the
+    /// client has left its blocking command.
     pub is_out_of_touch: bool,
 }
 
@@ -296,6 +297,11 @@ impl Runner {
         self.queue.back().is_some_and(|last| matches!(last.order.batch.kind, Kind::Blocking(_)))
     }
 
+    /// Whether its client may have a write at stake.
+    pub fn is_urgent(&self) -> bool {
+        self.gate.is_urgent
+    }
+
     pub fn has_run_all(&self) -> bool {
         self.queue.is_empty()
     }
@@ -368,7 +374,7 @@ impl Runner {
             State::Idle if self.leash.as_mut().is_some_and(|(_, ending)| ending.poll(context).is_ready()) => {
                 self.leave()
             }
-            State::Idle => self.begin(&mut means),
+            State::Idle => self.begin_all(&mut means),
             State::Gathering { requests, batches } => {
                 self.state = State::Gathering { requests, batches: self.queue.len() };
                 if batches == self.queue.len() {
@@ -409,6 +415,16 @@ impl Runner {
         self.state = State::Working { requests, batches: self.queue.len() };
     }
 
+    /// An overloaded host refuses all that is late in one turn, and asks for the next soon: a relay has sent more than is queued.
+    fn begin_all(&mut self, means: &mut Means) -> bool {
+        let has_begun = self.begin(means);
+        if has_begun && self.state == State::Idle && is_overloaded_for(self.pacing.is_eager) {
+            while self.state == State::Idle && self.begin(means) {}
+            means.clock.is_past(means.clock.now + ROOM_POLL);
+        }
+        has_begun
+    }
+
     /// Answers the next requests, or starts a task for them. Says whether it has.
     fn begin(&mut self, means: &mut Means) -> bool {
         if let Some(Kind::Blocking(attempt)) = self.queue.front().map(|first| first.order.batch.kind) {
@@ -428,7 +444,12 @@ impl Runner {
             requests = (*done..done + requests).take_while(|at| !batch.may_write(*at..at + 1)).count();
         }
         if requests > 0 {
-            match self.pacing.judge(self.job.session.pace(), order, requests, means.clock) {
+            match self.pacing.judge(
+                self.job.session.pace(),
+                (order, self.gate.due(order)),
+                requests,
+                means.clock,
+            ) {
                 Verdict::Run(count) => requests = count,
                 Verdict::Wait => return false,
                 Verdict::Refuse(strain) => {
@@ -443,8 +464,12 @@ impl Runner {
             }
         }
         match batch.kind {
-            // Only the conversation can give the write more time.
-            _ if requests == 0 && terms.may_write && means.clock.now < self.gate.due(order) => {
+            // Only the conversation can give the write more time. On an overloaded host it would be refused again, and too late.
+            _ if requests == 0
+                && terms.may_write
+                && means.clock.now < self.gate.due(order)
+                && (is_in_doubt || !is_overloaded_for(self.pacing.is_eager)) =>
+            {
                 _ = self.leave()
             }
             _ if requests == 0 => self.fail(

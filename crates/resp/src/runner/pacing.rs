@@ -41,30 +41,38 @@ pub enum Verdict {
 }
 
 impl Pacing {
-    /// Judges the order's next `requests`.
-    pub fn judge(&mut self, pace: &Pace, order: &Order, requests: usize, clock: &mut Clock) -> Verdict {
-        match self.judge_strain(pace, order, requests, clock) {
-            Verdict::Run(count) => match take_leeway() {
-                Leeway::Any => Verdict::Run(count),
-                Leeway::One => Verdict::Run(1),
-                Leeway::None => {
-                    clock.is_past(order.deadline);
-                    Verdict::Wait
-                }
-            },
-            other => other,
+    /// Judges the order's next `requests`, of which the client must have heard by `due`.
+    pub fn judge(
+        &mut self,
+        pace: &Pace,
+        (order, due): (&Order, Instant),
+        requests: usize,
+        clock: &mut Clock,
+    ) -> Verdict {
+        // A refusal of any other kind would cost the client its subscriptions or its connection.
+        let may_refuse = matches!(
+            order.batch.kind,
+            Kind::Commands | Kind::Exec(_) | Kind::Watch(_) | Kind::Blocking(_) | Kind::Receipt
+        );
+        let verdict =
+            if may_refuse { self.judge_strain(pace, order, requests, clock) } else { Verdict::Run(requests) };
+        let Verdict::Run(count) = verdict else { return verdict };
+        match take_leeway() {
+            Leeway::Any => Verdict::Run(count),
+            Leeway::One => Verdict::Run(1),
+            // Reads have no deadline, but a write that was sent with them must be answered.
+            Leeway::None if clock.is_past(due) && may_refuse && order.terms.is_urgent => {
+                Verdict::Refuse(Strain::Crowd)
+            }
+            Leeway::None => {
+                clock.is_past(order.deadline);
+                Verdict::Wait
+            }
         }
     }
 
     fn judge_strain(&mut self, pace: &Pace, order: &Order, requests: usize, clock: &mut Clock) -> Verdict {
         let Order { batch, done, deadline, envelope, .. } = order;
-        // A refusal of any other kind would cost the client its subscriptions or its connection.
-        if !matches!(
-            batch.kind,
-            Kind::Commands | Kind::Exec(_) | Kind::Watch(_) | Kind::Blocking(_) | Kind::Receipt
-        ) {
-            return Verdict::Run(requests);
-        }
         let latest = deadline.checked_sub(HOLD).unwrap_or(clock.now);
         if is_overloaded_for(self.is_eager) {
             self.strain = Some(Strain::Crowd);

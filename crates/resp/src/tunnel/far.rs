@@ -144,7 +144,7 @@ pub async fn serve(
     let mut served = Box::pin(served);
     // A client may be waiting for its login too, or for the end of its last tunnel.
     let served = poll_fn(move |context| {
-        claim_overdue_turn(None);
+        claim_overdue_turn(None, false);
         served.as_mut().poll(context)
     });
     let Some(ticket) = ticket else { return served.await };
@@ -247,7 +247,7 @@ impl Far {
         room::charge_connection(&mut self.charge, held_bytes);
 
         let is_over = self.has_answered() && self.encoding_bytes == 0 && self.wire.output.is_empty();
-        claim_overdue_turn(clock.next);
+        claim_overdue_turn(clock.next, self.runner.is_urgent());
         if has_moved || is_over {
             return Poll::Ready(Ok(is_over));
         }

@@ -12,7 +12,6 @@ use keelbox_machine::Stream;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    task::coop::has_budget_remaining,
     time::Instant,
 };
 
@@ -98,10 +97,8 @@ impl AsyncRead for Dated {
             if std::mem::take(&mut self.is_listening) {
                 *self.arrival.0.lock() = self.vigil.earliest_arrival();
             }
-        // A task that has spent its budget is told that every socket is empty.
-        } else if has_budget_remaining() {
+        } else if self.vigil.note_silence(context) {
             self.is_listening = true;
-            self.vigil.note_silence(context);
         }
         read
     }

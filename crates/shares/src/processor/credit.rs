@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use super::{SLICE, queue::Place};
+use super::SLICE;
 
 /// The most that the order of arrival adds to a quiet tenant's wait for a slice.
 pub(super) const PATIENCE: Duration = Duration::from_millis(8);
@@ -54,8 +54,8 @@ pub(super) enum Terms {
         /// Another tenant is kept waiting for it, for long enough to notice.
         delays_another: bool,
     },
-    /// One slice, for a task that [has waited too long](super::overdue). It keeps this place among its tenant's.
-    Overdue(Place),
+    /// One slice, for a task that [has waited too long](super::overdue).
+    Overdue,
 }
 
 impl Terms {
@@ -78,7 +78,7 @@ impl Terms {
     /// The credit that a turn of this length costs.
     pub fn price(self, took: Duration) -> Duration {
         match self {
-            Self::Fair | Self::Overdue(_) => Duration::ZERO,
+            Self::Fair | Self::Overdue => Duration::ZERO,
             Self::OnCredit { delays_another: true } => took,
             Self::OnCredit { delays_another: false } => took.saturating_sub(SLICE),
         }

@@ -56,6 +56,9 @@ use crate::{Panicked, Share, contain, lobby::Source};
 
 /// How long a task runs before [`pause`] lets others in.
 const SLICE: Duration = Duration::from_micros(500);
+/// The most that a slice counts for. One that seems longer has met a pause of the host, and its tenant would wait until every other
+/// had had as much.
+const LONGEST_SLICE: Duration = Duration::from_millis(10);
 /// How long a runner goes from task to task before it yields. What they have woken, such as the committer, is next on
 /// its thread.
 const RUN: Duration = Duration::from_micros(100);
@@ -161,7 +164,13 @@ impl Processor {
     ) -> Option<Waker> {
         let now = Instant::now();
         let mut state = self.0.lock();
-        state.ready.as_mut()?.push_at(payer, task, at, claim.map(|claim| claim.due(now)), now);
+        state.ready.as_mut()?.push_at(
+            payer,
+            task,
+            at,
+            claim.map(|claim| claim.due(now)).unwrap_or_default(),
+            now,
+        );
         state.call_runner()
     }
 }
@@ -197,16 +206,19 @@ impl Runner {
             }
             // The tasks spend this runner's budget, and can do nothing once it is gone.
             consume_budget().await;
+            if !has_budget_remaining() {
+                yield_now().await;
+            }
         }
     }
 
     /// Runs a task until it waits, or its turn is over. Between two slices the host's own tasks may have the thread.
-    async fn give(&mut self, Turn { task, woken, weight, terms, crowd, tenants }: Turn<Arc<Task>>) {
+    async fn give(
+        &mut self,
+        Turn { task, woken, leeway, place, weight, terms, crowd, tenants }: Turn<Arc<Task>>,
+    ) {
         let (mut took, is_flooded) = (Duration::ZERO, self.flood.note(tenants >= self.least_crowd));
-        let place = if let Terms::Overdue(place) = terms { Some(place) } else { None };
-        while let Some(slice) =
-            task.run_slice((woken, place.is_some()), crowd >= self.least_crowd, is_flooded)
-        {
+        while let Some(slice) = task.run_slice((woken, leeway), crowd >= self.least_crowd, is_flooded) {
             (took, self.busy) = (took + slice.took, self.busy + slice.took);
             // It was stopped, and did not stop of its own accord.
             let was_cut_off = slice.took > SLICE || !has_budget_remaining();
@@ -299,7 +311,7 @@ impl Task {
     /// `None` if it has been dropped. Until [`Task::end_turn`], waking it does not queue it.
     fn run_slice(
         self: &Arc<Self>,
-        (woken, is_overdue): (Instant, bool),
+        (woken, leeway): (Instant, Leeway),
         is_crowded: bool,
         is_flooded: bool,
     ) -> Option<Slice> {
@@ -311,7 +323,7 @@ impl Task {
         NEW_AGE.set(None);
         IS_CROWDED.set(is_crowded);
         IS_FLOODED.set(is_flooded);
-        Visit::begin(woken, is_overdue);
+        Visit::begin(woken, leeway);
         let mut poll = || work.future.poll_unpin(&mut Context::from_waker(&waker)).is_ready();
         let mut is_over = poll();
         for _ in 1..POLLS_PER_SLICE {
@@ -323,7 +335,7 @@ impl Task {
         SLICE_BEGAN.set(None);
         IS_CROWDED.set(false);
         IS_FLOODED.set(false);
-        let (took, payer, visit) = (began.elapsed(), work.payer.clone(), Visit::end());
+        let (took, payer, visit) = (began.elapsed().min(LONGEST_SLICE), work.payer.clone(), Visit::end());
         let next_payer = (work.next_payer)(&work.payer).inspect(|next| work.payer = next.clone());
         held.take_if(|_| is_over);
         drop(held);

@@ -3,6 +3,9 @@
 //! A tenant's connections take turns at its share. On a flooded host a round of them can outlast a client's time-out, and the
 //! client would then send again what has taken effect. So such a connection gets a slice out of turn. It passes replies on, refuses
 //! what is late, runs one request at most, and keeps its place in the queue. See `journal/overdue-turns.md`.
+//!
+//! Thousands of connections can be overdue at once, and a round of their requests is then as long again. So one that has a write at
+//! stake soon becomes **pressing**. It goes ahead of all new work, in its tenant's own turns too, and such a slice starts no request.
 
 use std::{cell::Cell, time::Duration};
 
@@ -12,6 +15,8 @@ use tokio::time::Instant;
 pub const OVERDUE: Duration = Duration::from_millis(500);
 /// The same, once its alarm has rung.
 pub(super) const SOON: Duration = Duration::from_millis(50);
+/// A connection with a write at stake is pressing once it has been overdue for this long.
+pub(super) const PRESSING: Duration = Duration::from_millis(100);
 /// Such a slice is short, so that a round of them is.
 pub(super) const SHORT_SLICE: Duration = Duration::from_micros(100);
 /// They take at most one of so many parts of a thread.
@@ -44,12 +49,21 @@ pub(super) struct Visit {
 #[derive(Clone, Copy)]
 pub(super) struct Claim {
     alarm: Option<Instant>,
+    is_write_at_stake: bool,
+}
+
+/// When a waiting task is overdue, and when it is pressing, if it can be.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Due {
+    pub overdue: Option<Instant>,
+    pub pressing: Option<Instant>,
 }
 
 impl Claim {
-    /// When a task that is `woken` then is overdue.
-    pub fn due(self, woken: Instant) -> Instant {
-        self.alarm.map_or(woken + OVERDUE, |alarm| alarm.clamp(woken + SOON, woken + OVERDUE))
+    /// For a task that is `woken` then.
+    pub fn due(self, woken: Instant) -> Due {
+        let overdue = self.alarm.map_or(woken + OVERDUE, |alarm| alarm.clamp(woken + SOON, woken + OVERDUE));
+        Due { overdue: Some(overdue), pressing: self.is_write_at_stake.then(|| overdue + PRESSING) }
     }
 }
 
@@ -60,8 +74,7 @@ thread_local! {
 impl Visit {
     const NONE: Self = Self { woken: None, leeway: Leeway::Any, was_held_back: false, claim: None };
 
-    pub fn begin(woken: Instant, is_overdue: bool) {
-        let leeway = if is_overdue { Leeway::One } else { Leeway::Any };
+    pub fn begin(woken: Instant, leeway: Leeway) {
         VISIT.set(Self { woken: Some(woken), leeway, ..Self::NONE });
     }
 
@@ -80,8 +93,10 @@ pub fn woken() -> Option<Instant> {
 }
 
 /// Has the running task's next wait end within [`OVERDUE`], and soon after its `alarm`. It must [`take_leeway`] before it runs anything.
-pub fn claim_overdue_turn(alarm: Option<Instant>) {
-    VISIT.set(Visit { claim: Some(Claim { alarm }), ..VISIT.get() });
+///
+/// A write is at stake if its client would send one again after a long silence.
+pub fn claim_overdue_turn(alarm: Option<Instant>, is_write_at_stake: bool) {
+    VISIT.set(Visit { claim: Some(Claim { alarm, is_write_at_stake }), ..VISIT.get() });
 }
 
 /// Call it just before starting requests.
@@ -97,7 +112,7 @@ pub fn take_leeway() -> Leeway {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
+    use std::{sync::Arc, task::Poll};
 
     use futures::FutureExt;
     use keelbox_machine::Machine;
@@ -140,7 +155,7 @@ mod tests {
                     work_for(MILLI);
                     state.lock().1 += MILLI;
                     if do_hogs_claim {
-                        claim_overdue_turn(Some(Instant::now()));
+                        claim_overdue_turn(Some(Instant::now()), false);
                     }
                     pause().await;
                 }
@@ -164,7 +179,7 @@ mod tests {
                         work_for(if is_proper { 5 * MILLI } else { MILLI });
                     }
                     last = Some(Instant::now());
-                    claim_overdue_turn(alarm.map(|alarm| Instant::now() + alarm));
+                    claim_overdue_turn(alarm.map(|alarm| Instant::now() + alarm), false);
                     pause().await;
                 }
             })
@@ -196,6 +211,77 @@ mod tests {
     async fn an_alarm_brings_the_turn_forward() {
         let (served, _) = serve(3, Some(100 * MILLI), false).await;
         assert!(served.iter().all(|it| it.longest_wait <= 100 * MILLI + 2 * LONGEST_REST));
+    }
+
+    /// For 30 s, each of a tenant's 4,000 connections always has a request of 1 ms, beside so many busy tenants. So many of them write.
+    /// Returns the longest that one of those has gone unheard, and how many requests have run.
+    async fn flood(writers: usize, neighbours: usize) -> (Duration, u32) {
+        let (shares, state) =
+            (Shares::new(Machine::os(), 1 << 20), Arc::new(Mutex::new((Duration::ZERO, 0))));
+        let end = Instant::now() + Duration::from_secs(30);
+        let tasks = (0..4000 + neighbours).map(|index| {
+            let (state, tenant) = (state.clone(), index.saturating_sub(3999));
+            shares.of(&tenant.to_string()).spawn(async move {
+                while Instant::now() < end {
+                    let may_run = take_leeway() != Leeway::None;
+                    work_for(if may_run { MILLI } else { MILLI / 50 });
+                    let heard = Instant::now();
+                    claim_overdue_turn(None, index < writers);
+                    // As a request that has been held back does, it waits for the scheduler alone.
+                    let mut has_waited = false;
+                    std::future::poll_fn(|_| {
+                        VISIT.set(Visit { was_held_back: !has_waited, ..VISIT.get() });
+                        if std::mem::replace(&mut has_waited, true) { Poll::Ready(()) } else { Poll::Pending }
+                    })
+                    .await;
+                    let (longest, requests) = &mut *state.lock();
+                    *requests += u32::from(may_run && tenant == 0);
+                    if index < writers {
+                        *longest = heard.elapsed().max(*longest);
+                    }
+                }
+            })
+        });
+        for task in Vec::from_iter(tasks) {
+            task.await.unwrap().unwrap();
+        }
+        *state.lock()
+    }
+
+    /// B2444, B3004: a round of these takes 4 s even with no neighbour.
+    #[tokio::test(start_paused = true)]
+    async fn a_write_is_heard_of_in_time_however_many_connections_are_overdue() {
+        for (writers, neighbours) in [(8, 0), (8, 100), (4000, 0), (4000, 100)] {
+            let (longest, requests) = flood(writers, neighbours).await;
+            assert!(longest < 2 * OVERDUE, "{writers} beside {neighbours}: {longest:?}");
+            assert!(
+                requests > if neighbours == 0 { 20_000 } else { 4000 },
+                "{writers}, {neighbours}: {requests}"
+            );
+        }
+    }
+
+    /// B3005
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_of_the_host_does_not_cost_the_tenant_that_it_interrupts_its_turns() {
+        let (shares, began) = (Shares::new(Machine::os(), 1 << 20), Instant::now());
+        let tasks = (0..HOGS).map(|tenant| {
+            shares.of(&tenant.to_string()).spawn(async move {
+                let (mut longest, mut turns) = (Duration::ZERO, 0);
+                while began.elapsed() < Duration::from_secs(10) {
+                    turns += 1;
+                    work_for(if (tenant, turns) == (7, 20) { 250 * MILLI } else { MILLI });
+                    let ran = Instant::now();
+                    pause().await;
+                    longest = longest.max(ran.elapsed());
+                }
+                longest
+            })
+        });
+        for task in Vec::from_iter(tasks) {
+            let longest = task.await.unwrap().unwrap();
+            assert!(longest < 3 * OVERDUE, "{longest:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

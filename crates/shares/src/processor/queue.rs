@@ -1,6 +1,6 @@
 //! The order in which tasks that are ready get the processor: that of their arrival while a backlog is young and their tenants
 //! have [credit](super::credit), and otherwise the tenant that has had the least time goes first. Up to a third of the time goes to
-//! tasks that are [overdue](super::overdue).
+//! tasks that are [overdue](super::overdue). Those that are pressing go first there, and among their tenant's.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::{
     SLICE,
     credit::{Calm, IsFairest, Terms},
-    overdue::{CATCH_UP, LONGEST_REST, PARTS},
+    overdue::{CATCH_UP, Due, LONGEST_REST, Leeway, PARTS},
 };
 use crate::{
     Share,
@@ -22,6 +22,9 @@ use crate::{
 
 /// While both kinds wait, an old task gets one of this many turns. It may hold a lock that a tenant needs.
 const TURNS_PER_OLD: u32 = 8;
+
+/// While some of a tenant's tasks are pressing, new work gets one of this many of its turns. Those are far longer than theirs.
+const TURNS_PER_NEW_WORK: u32 = 32;
 
 /// A host whose queue has not been empty for this long is overloaded.
 const OVERLOAD: Duration = Duration::from_secs(1);
@@ -51,16 +54,29 @@ pub(super) enum Age {
     Old(Source),
 }
 
-/// The number of the arrival with which a task began to wait for a proper turn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Place(u64);
+/// What a task keeps through a turn that was not its proper one.
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    /// That of the arrival with which it began to wait for a proper turn.
+    number: u64,
+    /// Since when it has been overdue, if the turn let it start no request.
+    overdue: Option<Instant>,
+}
 
 struct Entry<T> {
     task: T,
-    place: Place,
+    number: u64,
     woken: Instant,
-    /// When it is overdue, if it can be.
-    due: Option<Instant>,
+    due: Due,
+}
+
+/// A task that has left its line, and what it may do.
+struct Choice<T> {
+    tenant: u64,
+    entry: Entry<T>,
+    leeway: Leeway,
+    terms: Terms,
+    weight: u64,
 }
 
 pub(super) struct Queue<T> {
@@ -98,6 +114,10 @@ struct Waiting<T> {
     /// The old ones, if the tenant is all the strangers.
     strangers: Lobby<Entry<T>>,
     turns: u32,
+    /// No task is pressing before this, so most turns need no search.
+    first_pressing: Option<Instant>,
+    /// How many turns in a row have gone to those.
+    pressing_turns: u32,
 }
 
 impl<T> Waiting<T> {
@@ -110,13 +130,34 @@ impl<T> Waiting<T> {
             old: VecDeque::new(),
             strangers: Lobby::new(usize::MAX),
             turns: 0,
+            first_pressing: None,
+            pressing_turns: 0,
         }
     }
 
-    /// Since when a task has been overdue for longest, and where it is.
-    fn most_overdue(&self, now: Instant) -> Option<(Instant, usize)> {
-        let dues = self.young.iter().chain(&self.old).enumerate().filter_map(|(at, it)| Some((it.due?, at)));
-        dues.min().filter(|(due, _)| *due <= now)
+    /// The earliest of the tasks' times, and where that task is.
+    fn earliest(&self, time: impl Fn(Due) -> Option<Instant>) -> Option<(Instant, usize)> {
+        self.young.iter().chain(&self.old).enumerate().filter_map(|(at, it)| Some((time(it.due)?, at))).min()
+    }
+
+    /// Since when a task has been due a turn with this `leeway` for longest, and where it is.
+    fn most_due(&self, leeway: Leeway, now: Instant) -> Option<(Instant, usize)> {
+        match leeway {
+            Leeway::None if self.first_pressing? > now => None,
+            Leeway::None => self.earliest(|due| due.pressing),
+            _ => self.earliest(|due| due.overdue),
+        }
+        .filter(|(due, _)| *due <= now)
+    }
+
+    fn pop_pressing(&mut self, now: Instant) -> Option<Entry<T>> {
+        let turns = std::mem::take(&mut self.pressing_turns) + 1;
+        self.first_pressing.filter(|first| *first <= now && turns < TURNS_PER_NEW_WORK)?;
+        let earliest = self.earliest(|due| due.pressing);
+        self.first_pressing = earliest.map(|(due, _)| due);
+        let (_, at) = earliest.filter(|(due, _)| *due <= now)?;
+        self.pressing_turns = turns;
+        self.remove(at)
     }
 
     fn remove(&mut self, at: usize) -> Option<Entry<T>> {
@@ -138,6 +179,9 @@ impl<T> Waiting<T> {
 pub(super) struct Turn<T> {
     pub task: T,
     pub woken: Instant,
+    pub leeway: Leeway,
+    /// What it goes back to, unless this is its proper turn.
+    pub place: Option<Place>,
     /// Its time counts for this much less.
     pub weight: u64,
     pub terms: Terms,
@@ -170,7 +214,7 @@ impl<T> Queue<T> {
 
     #[cfg(test)]
     fn push(&mut self, share: &Share, task: T, age: Age, now: Instant) {
-        self.push_at(share, task, (age, None), None, now);
+        self.push_at(share, task, (age, None), Due::default(), now);
     }
 
     /// A young task goes ahead of most of its tenant's others. It goes behind those of its age, unless it has kept a `place`.
@@ -179,7 +223,7 @@ impl<T> Queue<T> {
         share: &Share,
         task: T,
         (age, place): (Age, Option<Place>),
-        due: Option<Instant>,
+        due: Due,
         now: Instant,
     ) {
         if self.is_empty() {
@@ -198,22 +242,26 @@ impl<T> Queue<T> {
             Box::new(Waiting::new(share, noted_nanos))
         });
         waiting.arrivals.push_back((self.arrivals, now));
-        let due = due.filter(|_| !share.0.is_strangers);
-        let entry = Entry { task, place: place.unwrap_or(Place(self.arrivals)), woken: now, due };
+        let mut due = if share.0.is_strangers { Due::default() } else { due };
+        due.overdue = due.overdue.map(|due| place.and_then(|it| it.overdue).unwrap_or(due));
+        waiting.first_pressing = waiting.first_pressing.into_iter().chain(due.pressing).min();
+        let entry = Entry { task, number: place.map_or(self.arrivals, |it| it.number), woken: now, due };
         let line = match age {
             Age::Young => &mut waiting.young,
             Age::Old(source) if share.0.is_strangers => return waiting.strangers.push(source, entry),
             Age::Old(_) => &mut waiting.old,
         };
         match place {
-            Some(place) => line.insert(line.partition_point(|it| it.place < place), entry),
+            Some(place) => line.insert(line.partition_point(|it| it.number < place.number), entry),
             None => line.push_back(entry),
         }
     }
 
     pub fn pop(&mut self, now: Instant) -> Option<Turn<T>> {
-        let (id, Entry { task, woken, .. }, terms, weight) =
+        let Choice { tenant: id, entry: Entry { task, number, woken, due }, leeway, terms, weight } =
             self.pop_overdue(now).or_else(|| self.pop_in_turn(now))?;
+        let place = (leeway != Leeway::Any)
+            .then(|| Place { number, overdue: due.overdue.filter(|_| leeway == Leeway::None) });
         let tenants = if self.rush.go_on(now) { self.waiting.len() } else { 0 };
         let waiting = self.waiting.get_mut(&id)?;
         let crowd = tenants * waiting.arrivals.len();
@@ -226,32 +274,33 @@ impl<T> Queue<T> {
             self.waiting.remove(&id);
             self.emptied = now;
         }
-        Some(Turn { task, woken, weight, terms, crowd, tenants })
+        Some(Turn { task, woken, leeway, place, weight, terms, crowd, tenants })
     }
 
-    /// A task, with its tenant's id, its terms and its weight.
-    fn pop_overdue(&mut self, now: Instant) -> Option<(u64, Entry<T>, Terms, u64)> {
+    fn pop_overdue(&mut self, now: Instant) -> Option<Choice<T>> {
         if now < self.rests_until {
             return None;
         }
-        let (before, after) =
-            (self.waiting.range(..self.next_overdue), self.waiting.range(self.next_overdue..));
-        let mut overdue =
-            after.chain(before).filter_map(|(id, waiting)| Some((waiting.most_overdue(now)?, *id)));
-        let Some(((_, at), id)) = (if self.is_in_rotation { overdue.next() } else { overdue.min() }) else {
+        let find = |leeway| {
+            let (before, after) =
+                (self.waiting.range(..self.next_overdue), self.waiting.range(self.next_overdue..));
+            let mut due =
+                after.chain(before).filter_map(|(id, waiting)| Some((waiting.most_due(leeway, now)?, *id)));
+            if self.is_in_rotation { due.next() } else { due.min() }.map(|((_, at), id)| (id, at, leeway))
+        };
+        let Some((tenant, at, leeway)) = find(Leeway::None).or_else(|| find(Leeway::One)) else {
             self.rests_until = now + LONGEST_REST;
             return None;
         };
         if self.is_in_rotation {
-            self.next_overdue = id + 1;
+            self.next_overdue = tenant + 1;
         }
         self.is_in_rotation = !self.is_in_rotation;
-        let entry = self.waiting.get_mut(&id)?.remove(at)?;
-        let terms = Terms::Overdue(entry.place);
-        Some((id, entry, terms, 1))
+        let entry = self.waiting.get_mut(&tenant)?.remove(at)?;
+        Some(Choice { tenant, entry, leeway, terms: Terms::Overdue, weight: 1 })
     }
 
-    fn pop_in_turn(&mut self, now: Instant) -> Option<(u64, Entry<T>, Terms, u64)> {
+    fn pop_in_turn(&mut self, now: Instant) -> Option<Choice<T>> {
         let fairest = self.fairest()?;
         let (number, came) = self.waiting[&fairest].arrivals[0];
         let first = self.first_with_credit(number);
@@ -261,8 +310,11 @@ impl<T> Queue<T> {
         // Any tenant's client may be behind a new connection, so those weigh as much as all the waiting tenants.
         let rivals = self.waiting.len().saturating_sub(1).max(1) as u64;
         let waiting = self.waiting.get_mut(&id)?;
+        if let Some(entry) = waiting.pop_pressing(now) {
+            return Some(Choice { tenant: id, entry, leeway: Leeway::None, terms: Terms::Fair, weight: 1 });
+        }
         let weight = if waiting.share.0.is_strangers && !waiting.young.is_empty() { rivals } else { 1 };
-        Some((id, waiting.pop()?, terms, weight))
+        Some(Choice { tenant: id, entry: waiting.pop()?, leeway: Leeway::Any, terms, weight })
     }
 
     /// The tenant that has had the least time.
@@ -297,7 +349,7 @@ impl<T> Queue<T> {
     /// Counts a turn that has ended `now` against the tenant. Time that nobody else wanted is not held against it. Nor is an overdue
     /// turn, or those could use up its share, and leave it no proper one.
     pub fn note_ran(&mut self, share: &Share, took: Duration, weight: u64, terms: Terms, now: Instant) {
-        if matches!(terms, Terms::Overdue(_)) {
+        if terms == Terms::Overdue {
             let unused = (now - self.rests_until).saturating_sub(took + CATCH_UP);
             self.rests_until = (self.rests_until + unused + took * PARTS).min(now + LONGEST_REST);
             return;
