@@ -84,3 +84,28 @@ Overdue turns count against no tenant, so one with many connections can take the
 | 30,000 | Yes | 3,370 | About 960 |
 
 The five had no error, and the one's gain stayed within the third of a thread that such turns may take.
+
+## Pressing turns
+
+Overdue turns have a third of one thread, and each may run a request. So 4,000 connections with requests of 1 ms make a round of those up to 12 s long, and the reply to a write waits in it ([B3004](bugs/B3004-a-queued-write-landed-over-a-newer-one.md)).
+
+| Option | Verdict |
+|---|---|
+| Overdue turns run no request | Not built. A flight's first request would be refused in every flood, and worded `UNKNOWN` |
+| Connections with a write go first among the overdue | Not built. If all 4,000 write, the round is as long |
+| A line of its own for owed replies, used at every wake-up | Not built. It would change the order of the main job, and a queued task hears of no further wake-up |
+| **A second time for those with a write at stake, after which they go first and start nothing** | Kept. It does nothing until a connection has waited 150 to 600 ms |
+
+A pressing turn is cheap, so a round of them is short. It comes from the third that overdue turns have, or from its tenant's own share, whichever is first. The task keeps its place for a proper turn, and its age for an overdue one.
+New work gets one of a tenant's turns in 32, so that a starved host does not only listen.
+
+A seeded test has one thread and 4,000 such connections, whose pressing turns take 0.02 ms. These are the longest times for which a writer goes unheard.
+
+| Writers | Busy neighbours | Without pressing turns, s | With them, s | The tenant's requests in 30 s, without | With |
+|---|---|---|---|---|---|
+| 8 | 0 | 6.0 | 0.6 | 30,000 | 29,999 |
+| 8 | 100 | 11.9 | 0.6 | 14,160 | 14,153 |
+| 4,000 | 0 | 6.0 | 0.6 | 30,000 | 26,586 |
+| 4,000 | 100 | 12.0 | 0.6 | 14,160 | 10,704 |
+
+The bound is not absolute. At that cost a thread hears about 30,000 writers in 600 ms. Past that a reply can be late again, though a write that is 4 s old still never runs.

@@ -44,4 +44,14 @@ But that does not show that no fix exists. One time-out for every unknown client
 
 ## The rest is a limit
 
-A stalled Valkey ran a resent `INCR` twice too, and only the simulator's client has shown the bug. The one fix fails every bulk load after 4 s, which is the worse harm. [The manual](../../docs/records.md#clients-that-retry) now says from when the four seconds count. The test is now `a_pipeline_that_flows_and_then_stalls_is_answered_within_four_seconds_of_its_last_reply`, and asserts that.
+A stalled Valkey ran a resent `INCR` twice too, and only the simulator's client has shown the bug. The one fix fails every bulk load after 4 s, which is the worse harm. [The manual](../../docs/records.md#clients-that-retry) now says from when the four seconds count.
+
+## Deciding later
+
+The choice between the two clients need not be made at 1.5 s. A pipeline that has all been read now gets more time only from a reply that comes in its fourth second. So one that stalls in its first three is answered within one time-out, however it had flowed.
+`a_pipeline_that_flows_and_then_stalls_is_answered_within_one_time_out_unless_it_passes_for_a_load` shows both sides. It costs a patient client errors if its short pipeline is stalled for all of that second.
+
+Two cases are left. One is a pipeline that is still being read, which is how every bulk load looks. Refusing it would fail each load that meets a failover in its fourth second.
+
+The other cannot be fixed. Take two clients that send the same pipeline, which needs 6 s of work and never stalls. One gives up at 5 s, and the other does not. A host has seen the same bytes from both until then, so it treats them alike.
+If it has answered all by 5 s, it has refused a load that kept moving. If it has not, the first client sends its writes again. Only the client's name or a request's id can tell them apart, and [`keelbox connect`](../../docs/connect.md) has the same choice.

@@ -10,11 +10,13 @@ A script gave a key 9 s. An early answer found it 113 ms after that time. A heal
 
 ## Cause
 
-Not traced. A `PTTL` after 1.6 s already had about 120 ms too much, so the lifetime began late. A lack of processor time is the likely cause.
+By reading. A lifetime starts at the ledger's time that comes back with its write's anchor (`resp/src/keyspace/timeline.rs`). So it starts as late as the write is slow, and a `PTTL` after 1.6 s already had about 120 ms too much.
+An ordinary reply comes after that start. An early one does not wait for it.
 
 ## Still open
 
-No fix was tried, and no test shows it.
+No earlier start is safe. The only earlier time is one that the ledger gave before the request came, and a host can make that 8 s old, so a lock would end early. The host's own clock may not fill the gap.
+So no fix was built, and no test shows it. The 100 ms hold for as long as a write reaches the ledger within them.
 
 ## Cost
 

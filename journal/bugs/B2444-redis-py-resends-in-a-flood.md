@@ -29,3 +29,7 @@ Input was also dated when it was read, so that wait did not count towards its ag
 ## Test
 
 `a_connection_is_heard_in_time_and_loses_no_proper_turn_by_that`, in `crates/shares/src/processor/overdue.rs`. `scripts/bench flooded-pipelines` measures the silence on a real fleet.
+
+## With thousands of connections
+
+A model that tested the clients showed it on 0.9.0 with a lone `RPUSH`, beside 2,000 connections of its own tenant. That trial passed with overdue turns. But a round of those grows with the connections too, which a seeded test showed. [Pressing turns](../overdue-turns.md#pressing-turns) bound it.

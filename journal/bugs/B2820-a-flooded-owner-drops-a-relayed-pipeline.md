@@ -29,7 +29,9 @@ A direct client escapes since its runner holds only three batches, so the later 
 
 ## A way out
 
-A flooded owner could refuse what is past its deadline instead of leaving, and refuse all its late batches in one turn. The first alone would not do: at a batch in each turn, 3,000 refusals take 12 s. Neither was built.
+A flooded owner could refuse what is past its deadline instead of leaving, and refuse all its late batches in one turn. The first alone would not do: at a batch in each turn, 3,000 refusals take 12 s.
+
+Both are now built. A flooded owner refuses a late batch that is not in doubt, refuses all that it has queued in one turn, and asks for the next within 50 ms. Its turns are also [pressing](../overdue-turns.md#pressing-turns). No test shows the bug, so it stays open until the trial has been repeated.
 
 ## What failed
 

@@ -39,3 +39,16 @@ The model that tested clients found two more, which are open. The guide names bo
 - Dramatiq does not run a job whose fetch took effect and was answered `UNKNOWN`. It takes jobs back only from workers that have died.
 
 `test_dramatiq_runs_a_job_that_it_fetched_in_an_outage` and `test_a_busy_celery_worker_lives_on` are expected to fail. Celery exited in 4 runs of 8.
+
+## Why an outage can still lose a job
+
+Take a fetch whose commit has been sent to the ledger, and a ledger that then stays silent for over 5 s. The owner cannot tell whether the commit was taken, so it has three answers.
+
+| Answer | What goes wrong |
+|---|---|
+| The job | If the commit was not taken, an acknowledged write has disappeared, and another worker gets the job too |
+| `TRYAGAIN` or `UNKNOWN` | If it was taken, the job is marked as fetched, and the worker has never seen it |
+| None | The client gives up after 5 s, which is the row above |
+
+A request's number does not help, since the worker never asks again about that request: its next fetch is a new one. Nor can the owner put the job back afterwards. A fetch is a script, which has no inverse, and other clients may have seen its effect.
+So only the library can recover the job, by taking back what a live worker never received. A blocking pop that is still waiting is in no such doubt, and `BLMOVE` keeps its element.

@@ -3,9 +3,11 @@
 import itertools
 import shutil
 import subprocess
+import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from typing import Any
 
 import pytest
@@ -14,6 +16,7 @@ from fleet import Fleet, Tenant
 from lab import Labs, via
 from operating import back_up, consent, restore
 from raw import Error, Resp, Word
+from s3 import Store, refused
 from test_expiry import used_bytes
 from waiting import Probe, eventually
 
@@ -95,8 +98,8 @@ def test_past_the_quota_members_are_taken_and_not_added(fleet: Fleet, tenant: Te
     client, one = Resp.logged_in(fleet, tenant), Collection(kind)
     one.fill(client, 2000)
     fleet.admin("tenant", "set-quota", tenant.name, "1KiB")
-    *taken, refused, count = client.many([*[one.take] * 1000, one.add("new"), one.count])
-    assert not any(isinstance(it, Error) for it in taken) and refused.startswith("OOM") and count == 1000
+    *taken, refusal, count = client.many([*[one.take] * 1000, one.add("new"), one.count])
+    assert not any(isinstance(it, Error) for it in taken) and refusal.startswith("OOM") and count == 1000
 
 
 @pytest.mark.bug("B1806")
@@ -113,6 +116,43 @@ def test_a_dead_collection_gives_no_oom(fleet: Fleet, tenant: Tenant, ending: st
     while (reply := client(*write)) != "OK":
         assert reply.startswith("TRYAGAIN expired or deleted keys") and client("DBSIZE") == 0, reply
     assert client("MSET", "a", bytes(MIB), "b", bytes(MIB)).startswith("OOM"), "nothing is dead"
+
+
+@pytest.mark.bug("B3062")
+@pytest.mark.parametrize("ending", ["DEL index", "PEXPIRE index 1", "FLUSHDB"])
+def test_a_dead_collection_refuses_no_upload(fleet: Fleet, tenant: Tenant, ending: str) -> None:
+    fleet.admin("tenant", "set-quota", tenant.name, "12MiB")
+    client, store = Resp.logged_in(fleet, tenant), Store.with_bucket(fleet, tenant)
+    for _ in range(8):
+        assert isinstance(client("RPUSH", "index", *["x" * 16] * 40_000), int)
+    with refused("QuotaExceeded"):
+        store.put("report", bytes(10 * MIB))
+    assert not isinstance(client(*ending.split()), Error)
+    eventually("it has gone", lambda: client("EXISTS", "index") == 0)
+    store.put("report", bytes(10 * MIB))
+
+
+@pytest.mark.bug("B3063")
+@pytest.mark.parametrize("renewal", ["PEXPIRE {} 3600000", "SET brief:{} 1 PX 1"])
+def test_a_full_cache_gets_oom_whatever_else_goes_on(labs: Labs, renewal: str) -> None:
+    fleet = labs.start("--copies=1", hosts=1, rtt="30ms")
+    [tenant] = fleet.tenants
+    fleet.admin("tenant", "set-quota", tenant.name, "1MiB")
+    client, is_over = Resp.logged_in(fleet, tenant), threading.Event()
+    assert set(client.many([("SET", key, bytes(1000), "EX", 3600) for key in range(600)])) == {"OK"}
+
+    def renew(first: int) -> None:
+        renewer = Resp.logged_in(fleet, tenant)
+        while not is_over.is_set():
+            renewer.many([renewal.format(key).split() for key in range(first, first + 150)])
+
+    with ThreadPoolExecutor() as pool, ExitStack() as ending:
+        renewers = [pool.submit(renew, first) for first in range(0, 600, 150)]
+        ending.callback(is_over.set)
+        time.sleep(0.5)
+        replies = [client("SET", "new", bytes(900_000)).split()[0] for _ in range(5)]
+    # A busy machine can take over 2 s for one sweep.
+    assert replies.count("OOM") >= 3 and not any(it.result() for it in renewers), replies
 
 
 @pytest.mark.bug("B1806")

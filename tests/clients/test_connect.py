@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -190,6 +191,16 @@ def test_it_waits_out_a_suspension_and_ends_with_its_secret(
     fleet.admin("tenant", "rotate-secret", tenant.name)
     assert connect.process.wait(60) == 1
     connect.says("the secret is wrong or has been replaced")
+
+
+@pytest.mark.bug("B3123")
+def test_it_says_suspended_only_before_the_resumption(fleet: Fleet, tenant: Tenant, connect: Connect) -> None:
+    for _ in range(3):
+        fleet.admin("tenant", "suspend", tenant.name)
+        eventually("it is refused", lambda: str(connect.client()("GET", "k")).startswith("SUSPENDED"))
+        time.sleep(1)  # Its tries become rare.
+        fleet.admin("tenant", "resume", tenant.name)
+        assert not str(connect.client()("GET", "k")).startswith("SUSPENDED")
 
 
 def test_it_takes_the_next_secret_from_its_file(fleet: Fleet, tenant: Tenant, tmp_path: Path) -> None:

@@ -33,6 +33,18 @@ def test_a_read_only_clients_script_outlasts_moves(labs: Labs) -> None:
     assert reader("EVALSHA", "0" * 40, 0).startswith("NOSCRIPT")
 
 
+@pytest.mark.bug("B3067")
+def test_flushed_scripts_leave_a_connections_room_to_a_live_one(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    reader = lab.connect(lab.add_credential(tenant, "reader", "--read-only"))
+    assert reader.many([("EVAL_RO", f"return {it}", 0) for it in range(300)]) == [*range(300)]
+    assert lab.insist(tenant, "SCRIPT", "FLUSH") == "OK"
+    sha = reader("SCRIPT", "LOAD", "return 'alive'")
+    lab.move(tenant, lab.others(tenant)[0])
+    assert reader("EVALSHA_RO", sha, 0) == b"alive"
+
+
 @pytest.mark.bug("B914")
 def test_a_script_whose_first_eval_was_refused_counts_as_loaded(labs: Labs) -> None:
     lab = labs.start("--copies=1", hosts=2)

@@ -190,6 +190,21 @@ def test_a_subscriber_that_falls_far_behind_is_closed_and_holds_nobody_up(labs: 
     assert heard == list(range(len(heard))) and len(heard) < len(texts)
 
 
+@pytest.mark.bug("B3050")
+@pytest.mark.parametrize("host", ["host-0", "host-1"])
+def test_a_crowd_of_stalled_subscribers_stops_no_message_for_long(labs: Labs, host: str) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    crowd = [lab.connect(via(lab.tenants[0], host), receive_buffer=4096) for _ in range(250)]
+    assert all(it("SUBSCRIBE", "news")[2] == 1 for it in crowd)
+    prompt, publisher = subscriber(lab, "host-0"), lab.connect(lab.tenants[0])
+    for number in range(4):
+        text = bytes([number]) * (1 << 20)
+        deadline = time.monotonic() + 30  # Half of the time after which any stalled client is dropped.
+        while not isinstance(reply := publisher("PUBLISH", "news", text), int):
+            assert "TRYAGAIN" in reply and time.monotonic() < deadline, reply
+        assert prompt.value()[2] == text and time.monotonic() < deadline
+
+
 def test_subscriptions_end_with_their_secret_their_host_or_their_connection(labs: Labs) -> None:
     lab = labs.start()
     [tenant] = lab.tenants

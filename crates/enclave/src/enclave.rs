@@ -104,6 +104,7 @@ impl Enclave {
             boots: Semaphore::new(limits.boots_at_once),
             starts: Semaphore::new(limits.starts_at_once),
             begun: Mutex::default(),
+            sweeper: Default::default(),
             fences_made: 0.into(),
             chores: Semaphore::new(limits.chores_at_once),
             signals: Arc::default(),
@@ -191,6 +192,13 @@ impl Enclave {
     pub fn take_begun(&self) -> Vec<Tenant> {
         let names = std::mem::take(&mut *self.env.begun.lock());
         names.iter().filter_map(|name| self.known(name)).collect()
+    }
+
+    /// For that same task. It drops each call once the data that was dead at its coming has [given its quota back](crate::Session::await_sweep).
+    pub fn calls_to_sweep(&self) -> tokio::sync::mpsc::UnboundedReceiver<crate::env::SweepCall> {
+        let (sweeper, calls) = tokio::sync::mpsc::unbounded_channel();
+        *self.env.sweeper.lock() = Some(sweeper);
+        calls
     }
 
     /// Takes no more requests, and returns once those under way have their replies.

@@ -20,7 +20,7 @@ use keelbox_store::Log;
 use keelbox_wire::Node;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Semaphore, broadcast, watch},
+    sync::{Semaphore, broadcast, mpsc, oneshot, watch},
     time::Instant,
 };
 use tokio_util::sync::CancellationToken;
@@ -35,6 +35,9 @@ use crate::{
 
 /// Events that a listener may fall behind by. It then misses the oldest, and a lasting trouble is reported again.
 pub(crate) const EVENT_QUEUE_EVENTS: usize = 1024;
+
+/// Whose dead keys are to be swept, and what is dropped once they are.
+pub type SweepCall = (crate::Session, oneshot::Sender<()>);
 
 /// The enclave's links, disk, keys and limits, for the code that runs inside it.
 pub struct Env {
@@ -72,6 +75,8 @@ pub struct Env {
     pub(crate) starts: Semaphore,
     /// See [`crate::Enclave::take_begun`].
     pub(crate) begun: Mutex<BTreeSet<TenantName>>,
+    /// See [`crate::Enclave::calls_to_sweep`].
+    pub(crate) sweeper: Mutex<Option<mpsc::UnboundedSender<SweepCall>>>,
     /// How many fences this process has made, for any tenant.
     pub(crate) fences_made: AtomicU64,
     pub(crate) chores: Semaphore,

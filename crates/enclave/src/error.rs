@@ -50,6 +50,11 @@ impl From<Panicked> for Error {
 }
 
 impl Error {
+    /// For a write that dead data keeps from fitting.
+    pub fn unswept() -> Self {
+        Self::try_again("expired or deleted keys have yet to give their quota back")
+    }
+
     pub fn try_again(cause: impl ToString) -> Self {
         Self::TryAgain(cause.to_string())
     }

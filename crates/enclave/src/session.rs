@@ -246,6 +246,15 @@ impl Session {
         calls
     }
 
+    /// Waits until the keys that have expired or been deleted by now take no quota. A refusal for the quota stands only after that.
+    pub async fn await_sweep(&self) -> Result<(), Error> {
+        let (call, done) = oneshot::channel();
+        // With no task for the keys, there is nothing to wait for.
+        let _ =
+            self.tenant.0.env.sweeper.lock().as_ref().map(|sweeper| sweeper.send((self.for_upkeep(), call)));
+        tokio::time::timeout(crate::PATIENCE, done).await.map(drop).map_err(|_| Error::unswept())
+    }
+
     /// Uses the generation that takes this session's requests, if there is one right now.
     pub(crate) fn if_serving<T>(&self, call: impl FnOnce(&Arc<Serving>) -> T) -> Option<T> {
         match &*self.tenant.0.phase.borrow() {

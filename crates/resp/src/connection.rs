@@ -35,8 +35,6 @@ use crate::{
 
 /// What an idle tunnel holds at this end. Bytes on their way through are charged as they come.
 const TUNNEL_BYTES: usize = 8 << 10;
-/// What a tenant must be able to take before a client that reads nothing is given more replies.
-const SPARE_BYTES: usize = 4 << 20;
 /// See [`Connection::receive_all`].
 const REFUSING_READS: usize = 8;
 /// How long a closing connection goes on reading, since unread input would reset it and destroy the last replies.
@@ -106,8 +104,7 @@ impl Connection {
         let mut has_moved = self.conversation.begin_turn(Surroundings {
             now: clock.now,
             has_room: charge.is_some_and(Charge::is_within_share),
-            has_room_to_spare: self.conversation.is_stuck()
-                && charge.is_some_and(|charge| charge.share().try_charge(SPARE_BYTES).is_ok()),
+            has_room_to_spare: self.conversation.is_stuck() && charge.is_some_and(room::has_room_to_spare),
         });
         if is_overloaded_for(self.conversation.is_eager()) && !was_stranger {
             self.conversation.note_strain(Strain::Crowd);

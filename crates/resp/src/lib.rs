@@ -85,7 +85,7 @@ impl Server {
         let (owned, stopping) = (server.clone(), enclave.env().stopping.clone());
         tokio::spawn(stopping.run_until_cancelled_owned(async move {
             let Self { enclave, tenants, .. } = &*owned;
-            tokio::join!(biased; tenants.forget_idle_ones(), sweeper::watch_for_new_generations(enclave, tenants))
+            tokio::join!(biased; tenants.forget_idle_ones(), sweeper::watch_for_new_generations(enclave, tenants), sweeper::take_calls(enclave, tenants))
         }));
         enclave.env().pulse();
         server

@@ -11,6 +11,13 @@ use crate::{
 pub const MAX_REPLY_BYTES: usize = 64 << 20;
 const MAX_REPLY_STRINGS: usize = 3_000_000;
 
+/// What a tenant must be able to take before a client that reads nothing may hold more, or a subscriber may go on holding any.
+const SPARE_BYTES: usize = 4 << 20;
+
+pub fn has_room_to_spare(charge: &Charge) -> bool {
+    charge.share().try_charge(SPARE_BYTES).is_ok()
+}
+
 /// Charges what a connection holds beyond what every connection may.
 pub fn charge_connection(charge: &mut Charge, held_bytes: usize) {
     charge.force(held_bytes.saturating_sub(FREE_BYTES).next_multiple_of(FREE_BYTES));

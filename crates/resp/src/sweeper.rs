@@ -58,7 +58,12 @@ pub struct Sweeper {
     /// The entries that the sweep owes, while one is taking its steps.
     debt: Mutex<Option<usize>>,
     caught_up: Notify,
+    swept: Notify,
 }
+
+/// The number of a sweep that will find all the data that was dead when it was [asked for](ask).
+#[derive(Clone, Copy)]
+pub struct Sweep(u64);
 
 /// Holds bulk writers to a sweep's pace, until it is dropped.
 struct Pacing<'a>(&'a Sweeper);
@@ -100,6 +105,20 @@ impl Sweeper {
         }
     }
 
+    pub fn has_ended(&self, sweep: Sweep) -> bool {
+        self.state.lock().ended >= sweep.0
+    }
+
+    async fn await_end(&self, sweep: Sweep) {
+        loop {
+            let swept = self.swept.notified();
+            if self.has_ended(sweep) {
+                return;
+            }
+            swept.await;
+        }
+    }
+
     fn pace(&self) -> Pacing<'_> {
         *self.debt.lock() = Some(0);
         Pacing(self)
@@ -117,6 +136,38 @@ impl Sweeper {
 struct State {
     agenda: Agenda,
     is_running: bool,
+    /// The numbers of the last sweep that has begun, and of the last that has done all its work.
+    begun: u64,
+    ended: u64,
+}
+
+/// Has a sweep look everywhere, at once.
+pub fn ask(shared: &Arc<Shared>, session: &Session) -> Sweep {
+    let sweep = {
+        let state = &mut *shared.sweeper.state.lock();
+        state.agenda.merge(Agenda::EVERYTHING);
+        Sweep(state.begun + 1)
+    };
+    schedule(shared, session, Agenda::default());
+    shared.sweeper.changed.notify_one();
+    shared.sweeper.written.notify_waiters();
+    sweep
+}
+
+/// Sweeps for the other front ends, whose writes share the quota with the keys.
+pub async fn take_calls(enclave: &Enclave, tenants: &Tenants) {
+    let mut calls = enclave.calls_to_sweep();
+    while let Some((session, mut call)) = calls.recv().await {
+        let shared = tenants.shared(&session);
+        let sweep = ask(&shared, &session);
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = shared.sweeper.await_end(sweep) => {}
+                () = call.closed() => {}
+            }
+        });
+    }
 }
 
 /// Adds work that an applied transaction has left.
@@ -224,12 +275,19 @@ async fn run(shared: Arc<Shared>, mut session: Session, mut calls: UnboundedRece
             // This starts the lifetimes whose writes are still under way. If it fails, a successor starts them.
             let _ = shared.timeline.now(&session).await;
         }
-        let agenda = std::mem::take(&mut sweeper.state.lock().agenda);
+        let (agenda, number) = {
+            let state = &mut *sweeper.state.lock();
+            state.begun += 1;
+            (std::mem::take(&mut state.agenda), state.begun)
+        };
         let left = sweep(&shared, &session, agenda).await;
         sweeper.state.lock().agenda.merge(*left.as_ref().unwrap_or(&Agenda::EVERYTHING));
         drop(call);
         if left.is_err() {
             sleep(2 * GATHER).await;
+        } else {
+            sweeper.state.lock().ended = number;
+            sweeper.swept.notify_waiters();
         }
         not_before = Instant::now() + GATHER;
     }

@@ -58,18 +58,22 @@ impl Search {
         Self { caller, turn: 0.into(), handshake: Mutex::default() }
     }
 
-    /// Tries the given addresses in turn, until one leads to the owner or `note`, which hears of each failure, gives up.
-    pub async fn by_any_host<E>(&self, mut note: impl FnMut(&str, End) -> Result<(), E>) -> Result<Found, E> {
+    /// Tries the given addresses in turn, until one leads to the owner or `note`, which hears of each failure and of when its
+    /// attempt began, gives up.
+    pub async fn by_any_host<E>(
+        &self,
+        mut note: impl FnMut((&str, Instant), End) -> Result<(), E>,
+    ) -> Result<Found, E> {
         let (greeted, addresses) = (AtomicUsize::new(0), &self.caller.login.addresses);
         let (mut attempts, mut begun, mut pause) = (FuturesUnordered::new(), 0, PAUSE.0);
         let (mut due, mut due_anyway) = (Instant::now(), Instant::now());
         loop {
             tokio::select! {
                 biased;
-                Some((address, outcome)) = attempts.next() => match outcome {
+                Some((attempt, outcome)) = attempts.next() => match outcome {
                     Ok(found) => return Ok(found),
                     Err(end) => {
-                        note(address, end)?;
+                        note(attempt, end)?;
                         (due, pause) = (Instant::now() + self.caller.machine.jitter(pause), PAUSE.1.min(2 * pause));
                     }
                 },
@@ -82,7 +86,7 @@ impl Search {
                     let (address, greeted) = (addresses[turn % addresses.len()].as_str(), &greeted);
                     attempts.push(async move {
                         let attempt = timeout(ATTEMPT_LIMIT, self.attempt(address, turn / addresses.len(), greeted));
-                        (address, attempt.await.unwrap_or(Err(End::Silent)))
+                        ((address, Instant::now()), attempt.await.unwrap_or(Err(End::Silent)))
                     });
                     let stagger = MOST_STAGGER.min(LEAST_STAGGER.max(2 * *self.handshake.lock()) * (1 << (begun / addresses.len()).min(8)));
                     (due, due_anyway, begun) = (Instant::now() + stagger, Instant::now() + MOST_STAGGER, begun + 1);

@@ -17,7 +17,7 @@ use std::{
 };
 
 use keelbox_enclave::{
-    COMMIT_WINDOW, Charge, LedgerTime, Session,
+    COMMIT_WINDOW, Charge, Error, LedgerTime, Session,
     files::{FileError, FileTxn, Scope, Start},
 };
 use keelbox_machine::level::Level;
@@ -84,6 +84,15 @@ impl Reply {
 
     pub fn into_response(self, request_id: &str) -> Response {
         self.0.unwrap_or_else(|error| reply::of_error(error, request_id))
+    }
+}
+
+impl Failure {
+    fn is_for_quota(&self) -> bool {
+        match self {
+            Self::Verdict(Verdict(error)) => error.code == Code::QuotaExceeded,
+            other => matches!(other, Self::Files(FileError::Tenant(Error::Quota))),
+        }
     }
 }
 
@@ -324,9 +333,25 @@ impl Call {
         Ok((self.transact(within_grace).await?, Passed { _charge: None }))
     }
 
+    /// A refusal for the quota stands only once dead keys have been swept.
+    async fn transact<T: Send + 'static>(
+        &self,
+        work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        let (work, mut is_swept) = (Arc::new(work), false);
+        loop {
+            let work = work.clone();
+            match self.transact_once(move |txn| work(txn)).await {
+                Err(refusal) if !is_swept && refusal.is_for_quota() => is_swept = true,
+                outcome => return outcome,
+            }
+            Box::pin(self.session.await_sweep()).await?;
+        }
+    }
+
     /// A refusal by the rules of S3 becomes the result of a transaction that changes nothing. Once this has succeeded,
     /// the signature is judged: by the ledger if the transaction wrote, and otherwise by the time of its answer.
-    async fn transact<T: Send + 'static>(
+    async fn transact_once<T: Send + 'static>(
         &self,
         work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {

@@ -126,7 +126,6 @@ fn script(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
             call.read(Some(&text))
         }
         (Some("flush"), how @ ([] | [_])) if how.iter().all(|how| is(how, "sync") || is(how, "async")) => {
-            // Below level 9, no count ends them.
             call.stay.put_off_scripts.clear();
             call.keys.forget_scripts().map(|()| Reply::OK)
         }

@@ -71,7 +71,7 @@ impl Rig {
     fn run_and(&self, request: &str, event: impl Fn()) -> Outcome {
         let command = command(request);
         let moment =
-            Moment { now: Some(0), doubt_millis: 0, counts_flushes: true, ticket: self.timeline.ticket() };
+            Moment { now: Some(0), doubt_millis: 0, is_swept: false, ticket: self.timeline.ticket() };
         let body = |txn: &mut Txn| {
             let (keys, room) =
                 (Keyspace::new(txn, &self.timeline, moment), Room::new(&self.share, usize::MAX));
@@ -197,7 +197,7 @@ async fn an_undone_transaction_still_deletes_what_it_found_expired_in_another_da
     let wrote = |heard, call: fn(&mut Keyspace) -> Result<(), Stop>| {
         let body = |txn: &mut Txn| {
             txn.set_time(keelbox_region::Time { heard, now: None });
-            let moment = Moment { now: None, doubt_millis: 0, counts_flushes: true, ticket: 1 };
+            let moment = Moment { now: None, doubt_millis: 0, is_swept: false, ticket: 1 };
             Ok(call(&mut Keyspace::new(txn, &rig.timeline, moment)).is_ok())
         };
         rig.region.transact(&Pins::default(), &body).is_ok_and(|applied| applied.value && applied.wrote)
@@ -303,8 +303,7 @@ async fn a_sorted_set_keeps_its_order_and_no_removal_adds_a_byte() {
 async fn a_rollback_keeps_the_deletion_of_a_key_that_expired_in_another_database() {
     let rig = Rig::new(Config::default()).await;
     let wrote = |heard, body: fn(&mut Keyspace) -> Result<(), Stop>| {
-        let moment =
-            Moment { now: None, doubt_millis: 0, counts_flushes: true, ticket: rig.timeline.ticket() };
+        let moment = Moment { now: None, doubt_millis: 0, is_swept: false, ticket: rig.timeline.ticket() };
         let applied = rig.region.transact(&Pins::default(), &|txn: &mut Txn| {
             txn.set_time(keelbox_region::Time { heard, now: None });
             Ok(body(&mut Keyspace::new(txn, &rig.timeline, moment)).is_ok())

@@ -158,7 +158,14 @@ impl Conversation {
 
     /// The next batch for the owner, which counts as sent from now on. This host last `woke` from a long pause at that time.
     pub fn next_order(&mut self, woke: impl FnOnce() -> Instant) -> Option<Order> {
-        if self.exchange.sent == self.asked.len() || self.awaits_footing() || self.is_held {
+        // If the owner is lost amid a torn reply, the client sends again all that is behind it.
+        let is_behind_tear = self.exchange.is_torn && self.habitat == Habitat::Outpost;
+        if self.exchange.sent == self.asked.len()
+            || self.awaits_footing()
+            || self.is_held
+            || is_behind_tear
+            || self.outruns_docket(self.exchange.sent)
+        {
             return None;
         }
         let envelope = self.envelope(self.exchange.sent);
@@ -214,6 +221,11 @@ impl Conversation {
 
     pub(super) fn awaits_write(&self) -> bool {
         self.asked.iter().flat_map(Asked::writers).any(|may_write| may_write)
+    }
+
+    /// Whether a client that sent its flight again would repeat a write that has run, or may yet.
+    pub(super) fn would_repeat_write(&self) -> bool {
+        self.outbox.first.may_have_effect || self.outbox.first.may_be_cut_in_two() || self.awaits_write()
     }
 
     /// When the oldest request came, or the client last had reason to start its time-out afresh.
@@ -295,7 +307,9 @@ impl Conversation {
         if is_own && !self.has_gap() {
             self.hearing = Hearing::Whole;
         }
-        (self.exchange.silent_since, self.answered) = (None, self.clock.now);
+        self.answered = self.clock.now;
+        // A part that is kept back is no word to the client.
+        self.exchange.silent_since.take_if(|_| requests > 0);
         if answer.is_progress() && (requests > 0 && !self.is_limited() || self.exchange.is_torn) {
             self.renew(arrival);
         }
@@ -334,13 +348,16 @@ impl Conversation {
             self.exchange.is_torn = false;
         }
         let Some(since) = self.waiting_since().filter(|_| !part.is_empty()) else { return };
-        let is_slow = self.clock.now > since + PATIENCE / 2;
+        // `keelbox connect` has promised that no lost owner makes its client send a write again, so it lets a slow reply fail.
+        let is_slow = self.clock.now > since + PATIENCE / 2
+            && !(self.habitat == Habitat::Outpost && self.would_repeat_write());
         let may_keep = self.around.has_room && !is_slow && self.exchange.partial_bytes < WHOLE_REPLY_BYTES;
         if may_keep && !self.exchange.is_torn {
             self.exchange.partial.push(Reply::Encoded(Bytes::copy_from_slice(part)));
             return self.exchange.partial_bytes += part.len();
         }
         if !std::mem::replace(&mut self.exchange.is_torn, true) {
+            self.exchange.silent_since = None;
             self.renew(self.asked[0].arrival);
             self.give_notice();
             self.pass_partial_on();

@@ -14,6 +14,10 @@ use crate::{
     reply::Reply,
 };
 
+/// No batch leaves while so many requests in envelopes have no reply. A session's docket then has room for all their replies, if
+/// those are no longer than a number.
+const MAX_UNSETTLED: u64 = 12_000;
+
 /// What a batch was last sent under.
 #[derive(Clone, Copy)]
 pub struct Postmark {
@@ -129,6 +133,13 @@ impl Conversation {
                 previews.shrink_to(2);
             }
         }
+    }
+
+    /// Whether the batch at this `index` must wait for earlier ones' replies, since the docket might not keep its own.
+    pub(super) fn outruns_docket(&self, index: usize) -> bool {
+        let settled = self.asked.front().filter(|_| index > 0).and_then(Asked::next_number);
+        settled.is_some_and(|settled| self.numbering.next - settled >= MAX_UNSETTLED)
+            && !self.asked[index].is_in_doubt
     }
 
     /// For the batch at this `index`, which is about to be sent.

@@ -9,12 +9,12 @@
 //!   does the rest of a flight that the pause has backed up in its client's socket.
 //! - What may be a flight's [first reply](super::first) invites a resend only if the flight has ended, and had no effect.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use keelbox_enclave::PATIENCE;
 use tokio::time::Instant;
 
-use super::library::TimeOut;
+use super::{first::FirstReply, intake::Intake, library::TimeOut};
 
 /// A flight of which this much has waited through a pause may have filled the socket, and have more to come.
 const BACKED_UP_BYTES: usize = 16 << 10;
@@ -27,8 +27,6 @@ const LONG: Duration = Duration::from_millis(1500);
 const STEP: Duration = Duration::from_millis(500);
 /// A flight that has all come is slow by itself only if replies are still coming when it is this old.
 const LAST_CALL: Duration = Duration::from_secs(3);
-/// A client whose socket is full may get no room in it until so many times so many bytes have been read.
-const UNBLOCKING: (usize, usize) = (8, 256 << 10);
 
 /// When requests came.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,8 +65,7 @@ pub struct Flight {
     listening_since: Instant,
     /// What has been read since the socket was last found empty before it.
     pub burst_bytes: usize,
-    /// When the socket was last empty, or last had [enough](UNBLOCKING) taken from it, and when each step since then was read.
-    unblocked: (Instant, VecDeque<Instant>),
+    intake: Intake,
     /// How much of the newest input counts as having waited through a long pause.
     stale_bytes: usize,
 }
@@ -88,7 +85,7 @@ impl Flight {
             is_listening: false,
             listening_since: now,
             burst_bytes: 0,
-            unblocked: (now, VecDeque::new()),
+            intake: Intake::new(now),
             stale_bytes: 0,
         }
     }
@@ -116,25 +113,15 @@ impl Flight {
         if !std::mem::replace(&mut self.is_listening, true) {
             self.listening_since = now;
         }
-        self.unblocked.0 = now;
     }
 
-    /// Since when its client may have had no room to send more.
-    pub fn blocked_since(&self) -> Option<Instant> {
-        (!self.is_listening).then_some(self.unblocked.0)
-    }
-
-    /// Call it before `bytes` are added to the burst.
-    fn note_intake(&mut self, bytes: usize, now: Instant) {
-        let ((since, steps), (count, step_bytes)) = (&mut self.unblocked, UNBLOCKING);
-        if self.is_listening {
-            (*since, *steps) = (now, VecDeque::new());
-        } else if self.burst_bytes % step_bytes + bytes >= step_bytes {
-            steps.push_back(now);
-            if steps.len() > count {
-                *since = steps.pop_front().map_or(*since, |step| step.max(*since));
-            }
+    /// Since when its client may have had no room to send more. Only a lasting silence shows that it has room: a socket that has
+    /// just been emptied is filled again a round trip later.
+    pub fn blocked_since(&mut self, now: Instant) -> Instant {
+        if self.is_listening && now >= self.listening_since + FirstReply::LONGEST_LULL {
+            self.intake = Intake::new(now);
         }
+        self.intake.since
     }
 
     /// Dates the `bytes` that have just been read. `is_owed` if an earlier request has yet to be answered.
@@ -148,7 +135,7 @@ impl Flight {
     ) {
         self.has_written &= is_owed || now < self.active + PATIENCE;
         self.active = now;
-        self.note_intake(bytes, now);
+        self.intake.note(bytes, now);
         self.burst_bytes = if self.is_listening { bytes } else { self.burst_bytes.saturating_add(bytes) };
         if std::mem::take(&mut self.is_listening) {
             if !is_owed {

@@ -36,6 +36,8 @@ pub struct Inbox {
     pub is_overflowing: bool,
     /// All that has come is counted, until the client takes its replies, or a hurried one has had them all.
     pub is_counting: bool,
+    /// One has been counted since the last read, which leaves room for another.
+    pub has_counted_chunk: bool,
     /// Nothing more is read. The client is sent this after its last reply.
     pub last_words: Option<&'static [u8]>,
 }

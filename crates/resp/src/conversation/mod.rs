@@ -12,7 +12,7 @@
 //!
 //! - when its client asks, cannot be followed, or has taken no replies for a minute;
 //! - when the secret has ended;
-//! - when a subscriber may have missed a message;
+//! - when a subscriber may have missed a message, or has stalled with messages whose room its tenant needs;
 //! - if the owner is lost in the middle of a reply that was too long to keep back;
 //! - [between two flights](parting), when the host is stopping or can reach no owner;
 //! - when the host is stopping and finds no owner, if nothing that the client would send again has had an effect.
@@ -28,6 +28,7 @@ mod doubt;
 mod first;
 mod flight;
 mod inbox;
+mod intake;
 mod library;
 mod login;
 mod lull;
@@ -325,7 +326,12 @@ impl Conversation {
     /// A write or a flush has had to wait. Says whether that is news, or `None` if the client is to be dropped.
     pub fn note_full(&mut self) -> Option<bool> {
         let has_begun = !self.stall.is_on();
-        (!self.clock.is_past(self.stall.note_full(self.clock.now))).then_some(has_begun)
+        let limit = self.stall.note_full(self.clock.now);
+        let bytes = if self.is_subscribed() && self.may_be_cut_off() { self.unread_bytes() } else { 0 };
+        // The room is known only in a turn that began stuck, and a second of stall has had several.
+        let is_in_the_way =
+            self.stall.is_in_the_way(bytes, &mut self.clock, || self.around.has_room_to_spare);
+        (!self.clock.is_past(limit) && !is_in_the_way).then_some(has_begun)
     }
 
     /// Whether the client is taking next to none of its replies.

@@ -29,7 +29,8 @@ const UNREAD_BYTES: usize = 256 << 10;
 /// How much is read ahead from a client that takes no replies. Some send a whole pipeline before they read.
 const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
 /// The same for a client that [times its sending](super::library::Habits::times_its_sending): at a host, where it is two thirds
-/// of a default share, and in a run, whose memory is the client's own.
+/// of a default share, and in a run, whose memory is the client's own. The second also goes for one that is only kept from
+/// blocking, which its tenant's share bounds.
 const MAX_HURRIED_BYTES: (usize, usize) = (128 << 20, 1 << 30);
 /// Once such a client's pipeline is this old, it is read as fast as it comes. After the second time, it is refused if it does not
 /// fit. That leaves 2 s of the client's 5 to skip the rest. Where only each wait for room is timed, both happen once that has lasted
@@ -44,7 +45,8 @@ impl Conversation {
         let may_read = match self.stage {
             Stage::Switched | Stage::Over => false,
             _ if self.inbox.last_words.is_some() || self.is_held => false,
-            _ if self.inbox.is_counting => !self.inbox.has_unparsed(),
+            // Counting all that has been read ahead can take longer than its client waits.
+            _ if self.inbox.is_counting => !self.inbox.has_unparsed() || self.inbox.has_counted_chunk,
             // Only by reading on does it learn that the client has gone.
             Stage::Blocking(_) if self.may_read_ahead() || self.inbox.held_bytes() < MEAGRE_BYTES => true,
             _ if self.inbox.is_overflowing => true,
@@ -62,10 +64,13 @@ impl Conversation {
     }
 
     fn may_read_ahead(&self) -> bool {
-        let limit_bytes = match (self.inbox.is_hurried, self.habitat != Habitat::Host) {
+        let limit_bytes = match (
+            self.inbox.is_hurried,
+            self.habitat == Habitat::Host && self.habits.times_its_sending_over_tls,
+        ) {
             (false, _) => MAX_READ_AHEAD_BYTES,
-            (true, false) => MAX_HURRIED_BYTES.0,
-            (true, true) => MAX_HURRIED_BYTES.1,
+            (true, true) => MAX_HURRIED_BYTES.0,
+            (true, false) => MAX_HURRIED_BYTES.1,
         };
         self.around.has_room && self.inbox.held_bytes() < limit_bytes
     }
@@ -85,11 +90,12 @@ impl Conversation {
             (is_hurried, is_hurried && self.clock.is_past(began + HURRY.1))
         } else {
             // Each wait for room in its socket has a time-out of its own. Once a part is refused, so is the rest.
-            let is_late = self.inbox.is_counting && self.inbox.is_hurried
-                || self.flight.blocked_since().is_some_and(|since| self.clock.is_past(since + HURRY.1));
+            let since = self.flight.blocked_since(self.clock.now).max(began);
+            let is_late =
+                self.inbox.is_counting && self.inbox.is_hurried || self.clock.is_past(since + HURRY.1);
             (is_late, is_late)
         };
-        let may_repeat = is_hurried && (self.outbox.first.may_have_effect || self.awaits_write());
+        let may_repeat = is_hurried && self.would_repeat_write();
         (may_repeat, may_repeat && is_late)
     }
 
@@ -107,6 +113,7 @@ impl Conversation {
         self.flight.note_input(bytes.len(), is_owed, now, earliest, woke);
         let arrival = self.flight.arrival;
         self.inbox.is_counting |= self.inbox.is_overflowing;
+        self.inbox.has_counted_chunk = false;
         if !self.inbox.is_empty() || self.inbox.is_counting {
             return self.inbox.push(bytes, arrival);
         }
@@ -223,6 +230,7 @@ impl Conversation {
         };
         let mut rest = &chunk[..];
         let is_fragment = if self.inbox.is_counting {
+            self.inbox.has_counted_chunk = true;
             self.count_from(&mut rest)
         } else {
             self.take_from(&mut rest, arrival)
@@ -234,7 +242,14 @@ impl Conversation {
 
     /// As [`take_from`](Self::take_from), for requests that are to be refused.
     fn count_from(&mut self, input: &mut &[u8]) -> bool {
-        while let Some(request) = self.parse(input) {
+        loop {
+            // It is quicker not to keep the words.
+            if self.parser.skip_if(input, |name| table::named(name).is_some_and(|spec| spec.is_plain())) {
+                self.parser.skip_rest(input);
+                self.inbox.count(Taken::Refused(Role::Keys, Cause::Overloaded));
+                continue;
+            }
+            let Some(request) = self.parse(input) else { break };
             if matches!(request, Taken::Garbage(_)) {
                 while self.inbox.pop_chunk().is_some() {}
                 (*input, self.inbox.last_words) = (&[], Some(&b""[..]));

@@ -53,6 +53,8 @@ pub struct Scripts {
     unstored: BTreeMap<[u8; 20], Kept>,
     /// Those of them that came in the open transaction, which will not run.
     doomed: BTreeSet<[u8; 20]>,
+    /// The count of flushes that an owner last gave.
+    flushes: u64,
     pub bytes: usize,
 }
 
@@ -94,12 +96,21 @@ impl Scripts {
         std::mem::take(&mut self.doomed).into_iter().filter_map(command).collect()
     }
 
+    /// They could not run again, and would keep a live one's room.
+    fn forget_flushed(&mut self, flushes: u64) {
+        if std::mem::replace(&mut self.flushes, flushes) < flushes {
+            self.unstored.retain(|_, kept| kept.flushes.is_none_or(|it| it >= flushes));
+            self.bytes = self.unstored.values().map(|kept| ENTRY_BYTES + kept.text.len()).sum();
+        }
+    }
+
     pub fn note(&mut self, commands: &[Command], fate: Fate) {
         if fate == Fate::Stored && self.unstored.is_empty() {
             return;
         }
         let limit_bytes = if fate == Fate::Failed { MAX_BYTES } else { ANSWERED_BYTES };
         let flushes = if let Fate::Unstored(flushes) = fate { flushes } else { None };
+        flushes.into_iter().for_each(|flushes| self.forget_flushed(flushes));
         for command in commands {
             let Some(text) = command.script_text().filter(|text| text.len() < MAX_BYTES) else { continue };
             let bytes = ENTRY_BYTES + text.len();

@@ -144,6 +144,28 @@ fn a_part_of_a_reply_is_taken_back_unless_the_client_may_have_it() {
     }
 }
 
+/// B3120
+#[test]
+fn connect_lets_no_slow_reply_begin_while_a_close_would_repeat_a_write() {
+    for (requests, is_torn) in
+        [("INCR a\nGET b\n", false), ("GET a\nLPOP b\n", false), ("GET a\nGET b\n", true)]
+    {
+        let mut driver = Driver::logged_in();
+        (driver.conversation.habitat, driver.conversation.flight.haste) = (Habitat::Outpost, HASTE);
+        driver.send(requests.as_bytes());
+        driver.sent();
+        driver.succeed();
+        let is_given_up = (0..78).any(|_| {
+            driver.wait(50 * MOMENT);
+            driver.answer(Answer::Encoded { ends: b"", requests: 0, part: b"x" });
+            driver.conversation.note_owners_silence().is_err()
+        });
+        assert_eq!((is_given_up, driver.told() != ":1"), (!is_torn, is_torn), "{requests}");
+        driver.send(b"INCR c\n");
+        assert_eq!(driver.sent().is_empty(), is_torn, "no write goes behind a torn reply");
+    }
+}
+
 #[test]
 fn a_write_is_called_unknown_only_after_its_deadline_and_before_its_client_gives_up() {
     let mut driver = Driver::asking("INCR a\n");
@@ -478,7 +500,7 @@ fn a_host_slows_down_the_releases_of_redis_py_that_do_not_time_their_sending() {
 #[test]
 fn redis_py_never_waits_five_seconds_for_room_and_is_refused_only_if_its_load_is_too_slow_to_keep() {
     let (request, count, waking) = (array(&["SET", "k", &"x".repeat(4000)]), 6000, 400);
-    for (has_room, answers_per_step, is_kept) in [(false, 1, false), (false, 20, true), (true, 1, true)] {
+    for (has_room, answers_per_step, is_kept) in [(false, 1, false), (false, 25, true), (true, 1, true)] {
         let mut driver = Driver::asking("CLIENT SETINFO LIB-NAME redis-py\nCLIENT SETINFO LIB-VER 8.2.1\n");
         driver.told();
         (driver.around.has_room, driver.is_sending) = (has_room, true);
@@ -486,7 +508,8 @@ fn redis_py_never_waits_five_seconds_for_room_and_is_refused_only_if_its_load_is
         while read.len() < count || driver.conversation.is_owed() {
             for _ in 0..answers_per_step {
                 while read.len() < count && driver.conversation.readable_bytes(false) > 0 {
-                    driver.is_sending = read.len() + 1 < count;
+                    // Now and then the socket is empty, while the next packets are on their way.
+                    driver.is_sending = read.len() + 1 < count && read.len() % 30 != 0;
                     driver.send(request.as_bytes());
                     read.push(driver.around.now);
                 }

@@ -112,22 +112,19 @@ impl Keyspace<'_, '_> {
         self.txn.get(Scripts, FLUSHES)?.map_or(Ok(0), |count| unpack(&count).map(|([count], _)| count))
     }
 
-    /// The same before this transaction, if they are counted.
-    pub fn earlier_script_flushes(&mut self) -> Result<Option<u64>> {
-        let is_counted = self.moment.counts_flushes;
-        is_counted.then(|| self.flushes_before.map_or_else(|| self.script_flushes(), Ok)).transpose()
+    /// The same before this transaction.
+    pub fn earlier_script_flushes(&mut self) -> Result<u64> {
+        self.flushes_before.map_or_else(|| self.script_flushes(), Ok)
     }
 
     pub fn forget_scripts(&mut self) -> Result<()> {
         for (key, _) in self.txn.scan_range(Scripts, b"", Some(FLUSHES), usize::MAX)? {
             self.txn.delete(Scripts, &key)?;
         }
-        if self.moment.counts_flushes {
-            let count = self.script_flushes()?;
-            self.flushes_before.get_or_insert(count);
-            let old_len = (count > 0).then_some(size_of::<u64>());
-            self.txn.replace(Scripts, FLUSHES, old_len, Some(numbers(&[count + 1]).into()))?;
-        }
+        let count = self.script_flushes()?;
+        self.flushes_before.get_or_insert(count);
+        let old_len = (count > 0).then_some(size_of::<u64>());
+        self.txn.replace(Scripts, FLUSHES, old_len, Some(numbers(&[count + 1]).into()))?;
         Ok(())
     }
 }

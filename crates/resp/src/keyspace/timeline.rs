@@ -17,7 +17,6 @@ use std::{
 };
 
 use keelbox_enclave::{Error, LedgerTime, Reading, Session};
-use keelbox_machine::level::Level;
 use parking_lot::Mutex;
 
 use super::Wait;
@@ -34,8 +33,8 @@ pub struct Moment {
     pub doubt_millis: u64,
     /// Issued after the requests arrived.
     pub ticket: u64,
-    /// Whether the fleet has the level from which flushes of scripts are counted.
-    pub counts_flushes: bool,
+    /// All the data that was dead when the requests first found no room has been swept.
+    pub is_swept: bool,
 }
 
 impl Moment {
@@ -44,7 +43,7 @@ impl Moment {
             now: now.map(LedgerTime::as_millis),
             doubt_millis: session.doubt().as_millis() as u64,
             ticket,
-            counts_flushes: session.machine().levels.allow(Level::NINE),
+            is_swept: false,
         }
     }
 }

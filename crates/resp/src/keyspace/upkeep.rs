@@ -208,9 +208,10 @@ impl Keyspace<'_, '_> {
         Ok(keys)
     }
 
-    /// Has a write that is past the quota wait, and not fail, while dead data takes some of that.
+    /// Has a write that is past the quota wait, and not fail, while dead data takes some of that. It waits for one sweep at most, or
+    /// keys that keep being renewed, or keep ending, would hold it for ever.
     pub(super) fn await_swept_room(&mut self) -> Result<()> {
-        if !self.txn.may_grow() || self.txn.has_room_for(0) {
+        if self.moment.is_swept || !self.txn.may_grow() || self.txn.has_room_for(0) {
             return Ok(());
         }
         let Err(refusal @ TxnError::Quota { .. }) = self.txn.admit() else { return Ok(()) };

@@ -58,8 +58,11 @@ pub struct Outpost {
 enum Standing {
     Attached(Arc<Attached>),
     /// With why the fleet has turned the last login down, if it has.
-    Seeking(Option<Error>),
+    Seeking(Option<DatedRefusal>),
 }
+
+/// With when that login was dialled, unless no later one could fare better.
+type DatedRefusal = (Error, Option<Instant>);
 
 struct Attached {
     spur: Arc<Spur>,
@@ -115,8 +118,8 @@ impl Outpost {
         spur
     }
 
-    /// There is no spur. Requests wait for one, unless there is a `refusal` to give them.
-    pub fn detach(&self, refusal: Option<Error>) {
+    /// There is no spur. Requests wait for one, unless there is a `refusal` that is no older than they are.
+    pub fn detach(&self, refusal: Option<DatedRefusal>) {
         self.stand(Standing::Seeking(refusal));
     }
 
@@ -153,11 +156,14 @@ impl Outpost {
         secret: Bytes,
         is_confirmed: impl Fn(&Attached) -> bool,
     ) -> Result<Box<Link>, Error> {
-        let mut standing = self.standing.subscribe();
+        let (mut standing, began) = (self.standing.subscribe(), Instant::now());
         loop {
             let attached = match standing.borrow_and_update().clone() {
                 Standing::Attached(attached) => Some(attached),
-                Standing::Seeking(refusal) => refusal.map_or(Ok(None), Err)?,
+                Standing::Seeking(Some((error, dialled))) if dialled.is_none_or(|it| it >= began) => {
+                    return Err(error);
+                }
+                Standing::Seeking(_) => None,
             };
             if let Some(attached @ Attached { spur, .. }) = attached.as_deref() {
                 let number = self.opened.fetch_add(1, Relaxed);

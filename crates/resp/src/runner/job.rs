@@ -319,7 +319,10 @@ impl Step {
             has_published: ran.post.is_some(),
             entered: None,
             unread: (call.keys.txn.generation(), ran.unread()),
-            unstored: call.has_unstored_script.then(|| call.keys.earlier_script_flushes()).transpose()?,
+            unstored: call
+                .has_unstored_script
+                .then(|| call.keys.earlier_script_flushes().map(Some))
+                .transpose()?,
             stake: ran.post.as_ref().filter(|_| call.keys.txn.has_effect()).map(|post| post.stake()),
         })
     }

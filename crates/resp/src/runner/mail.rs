@@ -15,6 +15,7 @@ use crate::{
     message::Bookmark,
     parser::Limits,
     reply::Reply,
+    stall::BEHIND,
     stay::{
         Absentee, Lookout,
         hub::Subscriber,
@@ -28,9 +29,8 @@ const AHEAD_BYTES: usize = 256 << 10;
 /// A subscriber that is this far behind is given up as soon as its tenant has no room.
 const SLOW_BYTES: usize = 8 << 20;
 /// So is one whose mailbox itself must grow past [`MODEST_BYTES`], for more subscriptions or thousands of messages.
-/// So is one that has been more than that behind for this long, once its tenant lacks room for as much again, or for the
-/// longest message. A publisher waits longer than this for room.
-const BEHIND: Duration = Duration::from_secs(1);
+/// So is one that has been more than that behind for [`BEHIND`], once its tenant lacks room for as much again, or for the
+/// longest message, which takes this much.
 const SPARE_BYTES: usize = Limits::AFTER_AUTH.argument_bytes + FREE_BYTES;
 /// How long a runner that is leaving waits for the last messages of a generation that is ending.
 const LAST_POST: Duration = Duration::from_secs(2);
@@ -97,6 +97,11 @@ impl Mail {
 }
 
 impl Runner {
+    /// Whether its client has subscribed, though it may have been given up since.
+    pub fn has_mail(&self) -> bool {
+        self.mail.is_some() || self.gate.mail_bytes > 0
+    }
+
     /// Call it once the batch's answer is at the gate, which its messages must follow.
     pub(super) fn change_subscriptions(&mut self, batch: &Batch) {
         let (stay, session) = (&self.job.stay, &self.job.session);

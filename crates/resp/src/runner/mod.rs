@@ -50,6 +50,7 @@ use crate::{
     prefetch::MAX_PARTS,
     reply::Reply,
     stay::{hub::Stake, roll},
+    sweeper::{self, Sweep},
     tunnel::{ClientId, spurs::Leash},
 };
 
@@ -111,6 +112,8 @@ struct Queued {
     now: Option<LedgerTime>,
     /// Its keys have been fetched while it waited.
     is_fetched: bool,
+    /// One that was asked for since it came, and since any request ahead of it left dead data.
+    sweep: Option<Sweep>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -276,6 +279,7 @@ impl Runner {
             order,
             now: None,
             is_fetched: false,
+            sweep: None,
         });
         // What it has no room for may hold a write.
         self.gate.is_urgent = is_urgent || !self.takes_orders();
@@ -537,7 +541,7 @@ impl Runner {
 
     /// With a `refusal`, it runs no request.
     fn submit(&mut self, requests: usize, free_bytes: usize, refusal: Option<Strain>) {
-        let Queued { order: Order { batch, done, envelope, deadline, .. }, arrived, now, .. } =
+        let Queued { order: Order { batch, done, envelope, deadline, .. }, arrived, now, sweep, .. } =
             &self.queue[0];
         let range = *done..done + requests;
         if arrived.is_none()
@@ -557,7 +561,9 @@ impl Runner {
         // Until a later command has run, reads can be run again in their place. Their watches would not last.
         let may_run_again =
             watched.is_none() && self.job.guard.is_none() && !matches!(batch.kind, Kind::Watch(_));
-        let (moment, ticket) = (self.job.begin_step(*now), self.waiter.as_ref().map(|it| it.standing.ticket));
+        let (mut moment, ticket) =
+            (self.job.begin_step(*now), self.waiter.as_ref().map(|it| it.standing.ticket));
+        moment.is_swept = sweep.is_some_and(|sweep| self.job.shared.sweeper.has_ended(sweep));
         let passes_others = self.head.waiting_since.is_some_and(|since| since.elapsed() > 2 * TURN);
         let once = self.sitting.zip(*envelope).map(|(sitting, envelope)| {
             self.reads.settle(envelope.settled);
@@ -733,6 +739,9 @@ impl Runner {
                     self.tell_of_unstored_scripts(flushes);
                 }
                 self.job.schedule(agenda);
+                if !agenda.is_empty() {
+                    self.queue.iter_mut().for_each(|queued| queued.sweep = None);
+                }
                 let order = &self.queue[0].order;
                 let may_write = order.batch.may_write(order.done..order.done + requests);
                 if may_write {
@@ -793,6 +802,9 @@ impl Runner {
             Some(Progress::Waits { wait, .. }) => {
                 if wait == Wait::Start {
                     self.head.awaits_start = Some(self.job.shared.timeline.await_start());
+                } else if wait == Wait::Sweep && self.queue[0].sweep.is_none() {
+                    let sweep = sweeper::ask(&self.job.shared, self.session());
+                    self.queue.iter_mut().for_each(|queued| queued.sweep = Some(sweep));
                 }
                 let waited = means.clock.now - *self.head.waiting_since.get_or_insert(means.clock.now);
                 let requests = if matches!(wait, Wait::Room(_) | Wait::Store | Wait::Sandbox | Wait::Sweep) {

@@ -9,12 +9,7 @@ use keelbox_enclave::{Arrived, COMMIT_WINDOW, Error, Exhausted, LedgerTime, Pend
 use tokio::time::{Instant, sleep};
 
 use super::job::{Job, Ran, Step};
-use crate::{
-    clock::ROOM_PATIENCE,
-    keyspace::{Agenda, Wait},
-    prefetch,
-    reply::Reply,
-};
+use crate::{clock::ROOM_PATIENCE, keyspace::Wait, prefetch, reply::Reply};
 
 /// How long a command waits for the end of a `FLUSHDB`.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(60);
@@ -110,13 +105,8 @@ impl Task {
                 return Err(Error::try_again("a FLUSHDB is under way"));
             }
             Self::Wait(Wait::Flush, _) => sleep(FREEING_POLL).await,
-            Self::Wait(Wait::Sweep, waited) if waited > SWEEP_PATIENCE => {
-                return Err(Error::try_again("expired or deleted keys have yet to give their quota back"));
-            }
-            Self::Wait(Wait::Sweep, _) => {
-                job.schedule(Agenda::EVERYTHING);
-                sleep(FREEING_POLL).await;
-            }
+            Self::Wait(Wait::Sweep, waited) if waited > SWEEP_PATIENCE => return Err(Error::unswept()),
+            Self::Wait(Wait::Sweep, _) => sleep(FREEING_POLL).await,
             Self::Wait(Wait::Store, waited) if waited > STORE_PATIENCE => {
                 return Err(Error::try_again(
                     "writes are turned away, so the end of a lifetime cannot be stored",

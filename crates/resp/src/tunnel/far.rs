@@ -72,8 +72,6 @@ struct Far {
     free_bytes: usize,
     /// The sum of the relay's bills.
     bills: Traffic,
-    /// Its other end can read a count of flushes.
-    takes_flushes: bool,
     /// A frame has come since one last went.
     owes_word: bool,
     stage: Stage,
@@ -181,7 +179,6 @@ impl Far {
         Box::new(Self {
             charge: runner.session().share().empty_charge(),
             wire,
-            takes_flushes: relayer.is_some(),
             is_trusted: false,
             relayer,
             runner,
@@ -305,8 +302,7 @@ impl Far {
             ToOwner::Command => self.gathering.end_command()?,
             ToOwner::Answered { is_error } => self.gathering.end_answered(is_error)?,
             ToOwner::Forget => self.gathering = Gathering::default(),
-            ToOwner::TakesBookmarks => {}
-            ToOwner::TakesFlushes => self.takes_flushes = true,
+            ToOwner::TakesBookmarks | ToOwner::TakesFlushes => {}
             ToOwner::StandIn(flushes) => self.gathering.end_stand_in(flushes)?,
             ToOwner::TakesFooting => self.tell_footing(),
             ToOwner::Envelope(envelope)
@@ -435,6 +431,10 @@ impl Far {
             }
             clock.is_past(clock.now + RELAY_POLL);
         }
+        let bytes = if self.stall.is_on() && self.runner.has_mail() { self.charge.bytes() } else { 0 };
+        if self.stall.is_in_the_way(bytes, clock, || room::has_room_to_spare(&self.charge)) {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
         Ok(has_sent)
     }
 
@@ -477,10 +477,8 @@ impl Far {
                     self.wire.put(&ToRelay::Previewed(tag));
                 }
                 Some(Answer::Blocked(blocked)) => self.wire.put(&ToRelay::Blocked(blocked)),
-                Some(Answer::Unstored(Some(flushes))) if self.takes_flushes => {
-                    self.wire.put(&ToRelay::UnstoredAt(flushes))
-                }
-                Some(Answer::Unstored(_)) => self.wire.put(&ToRelay::Unstored),
+                Some(Answer::Unstored(Some(flushes))) => self.wire.put(&ToRelay::UnstoredAt(flushes)),
+                Some(Answer::Unstored(None)) => self.wire.put(&ToRelay::Unstored),
                 Some(Answer::Woken) => self.wire.put(&ToRelay::Woken),
                 Some(Answer::Messages(messages)) => {
                     self.encoding_bytes = messages.iter().map(|message| message.bytes()).sum();

@@ -71,9 +71,9 @@ enum ToOwner {
     Run { kind: Kind, dialect: Dialect, database: u8, requests: usize, deadline: Duration, terms: Terms },
     /// The traffic of which the owner sees nothing.
     Bill(Traffic),
-    /// A run can read [`ToRelay::Bookmark`] and [`ToRelay::Unstored`]. An owner of release 0.8.0 must be told so.
+    /// A run of release 0.9.0 sends it, and it means nothing.
     TakesBookmarks,
-    /// A run can read [`ToRelay::UnstoredAt`]. From level 9, at which every relay can.
+    /// A run can read [`ToRelay::UnstoredAt`]. An owner of release 0.9.0 must be told so.
     TakesFlushes,
     /// The words since the last command are a [stand-in](crate::commands::Command::stand_in), with this count of flushes.
     StandIn(u64),

@@ -44,11 +44,9 @@ pub struct Link {
     is_catching_up: bool,
     /// The next bytes will be those of volumes.
     is_finished: bool,
-    /// It has yet to say [`ToOwner::TakesBookmarks`].
-    wants_bookmarks: bool,
-    /// It has yet to say [`ToOwner::TakesFlushes`], once these allow that.
-    wants_flushes: Option<Levels>,
-    /// The same for [`ToOwner::TakesFooting`].
+    /// It has yet to say [`ToOwner::TakesFlushes`].
+    wants_flushes: bool,
+    /// The same for [`ToOwner::TakesFooting`], once these allow that.
     wants_footing: Option<Levels>,
     envelopes: Envelopes,
     /// The bills that are to be sent, and the sum of those that have been.
@@ -89,7 +87,7 @@ impl Link {
     /// A run's lane, which needs no login.
     pub fn on_lane(lane: Stream, levels: &Levels) -> Box<Self> {
         let mut link = Self::new(Wire::new(lane), None, None);
-        (link.wants_bookmarks, link.wants_flushes) = (true, Some(levels.clone()));
+        link.wants_flushes = true;
         link.wants_footing = Some(levels.clone());
         link.ask_for_footing();
         link
@@ -116,8 +114,7 @@ impl Link {
             is_lagging: false,
             is_catching_up: true,
             is_finished: false,
-            wants_bookmarks: false,
-            wants_flushes: None,
+            wants_flushes: false,
             wants_footing: None,
             envelopes: Envelopes::default(),
             unsent: Traffic::default(),
@@ -202,11 +199,8 @@ impl Link {
             self.order = Some(order);
             return false;
         }
-        if self.wants_bookmarks && (kind.changes_subscriptions() || batch.has_script()) {
-            self.wants_bookmarks = false;
-            self.wire.put(&ToOwner::TakesBookmarks);
-        }
-        if self.wants_flushes.take_if(|levels| batch.has_script() && levels.allow(Level::NINE)).is_some() {
+        if self.wants_flushes && batch.has_script() {
+            self.wants_flushes = false;
             self.wire.put(&ToOwner::TakesFlushes);
         }
         if kind != Kind::Volumes {

@@ -130,7 +130,7 @@ impl Keeper {
     async fn first_contact(&self) -> Result<Found, Lost> {
         let (addresses, mut unfit) = (self.search.caller.login.addresses.len(), 0);
         let mut last = End::Silent.why().to_owned();
-        let search = self.search.by_any_host(|address, end| {
+        let search = self.search.by_any_host(|(address, _), end| {
             last = format!("{address}: {}", end.why());
             // One host may be at fault, or may not have heard of the fleet's level.
             unfit += usize::from(matches!(end, End::Untrusted(_) | End::Lost(_)));
@@ -149,13 +149,13 @@ impl Keeper {
 
     async fn find_again(&self) -> Result<Found, Lost> {
         let (began, mut said) = (Instant::now(), None);
-        let search = self.search.by_any_host(|address, end| {
+        let search = self.search.by_any_host(|(address, dialled), end| {
             let refusal = if let End::Denied(error, _) = &end { Some(error.clone()) } else { None };
             let is_final =
                 refusal == Some(Error::WrongSecret) && self.search.caller.login.secret_file.is_none();
             // A host that is down says nothing of the tenant.
-            if refusal.is_some() {
-                self.outpost.detach(refusal.clone());
+            if let Some(error) = refusal.clone() {
+                self.outpost.detach(Some((error, (!is_final).then_some(dialled))));
             }
             if is_final {
                 return Err(Lost(end.why().into()));

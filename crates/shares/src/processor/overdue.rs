@@ -213,20 +213,24 @@ mod tests {
         assert!(served.iter().all(|it| it.longest_wait <= 100 * MILLI + 2 * LONGEST_REST));
     }
 
-    /// For 30 s, each of a tenant's 4,000 connections always has a request of 1 ms, beside so many busy tenants. So many of them write.
+    /// For 30 s, each of a tenant's 4,000 connections always has a request of 1 ms, and so many of them write. So many busy
+    /// tenants come once each has had a turn.
     /// Returns the longest that one of those has gone unheard, and how many requests have run.
-    async fn flood(writers: usize, neighbours: usize) -> (Duration, u32) {
+    async fn flood(writers: usize, neighbours: usize, do_press: bool) -> (Duration, u32) {
         let (shares, state) =
             (Shares::new(Machine::os(), 1 << 20), Arc::new(Mutex::new((Duration::ZERO, 0))));
         let end = Instant::now() + Duration::from_secs(30);
         let tasks = (0..4000 + neighbours).map(|index| {
             let (state, tenant) = (state.clone(), index.saturating_sub(3999));
             shares.of(&tenant.to_string()).spawn(async move {
+                if tenant > 0 {
+                    tokio::time::sleep(Duration::from_secs(6)).await;
+                }
                 while Instant::now() < end {
                     let may_run = take_leeway() != Leeway::None;
                     work_for(if may_run { MILLI } else { MILLI / 50 });
                     let heard = Instant::now();
-                    claim_overdue_turn(None, index < writers);
+                    claim_overdue_turn(None, do_press && index < writers);
                     // As a request that has been held back does, it waits for the scheduler alone.
                     let mut has_waited = false;
                     std::future::poll_fn(|_| {
@@ -252,7 +256,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_write_is_heard_of_in_time_however_many_connections_are_overdue() {
         for (writers, neighbours) in [(8, 0), (8, 100), (4000, 0), (4000, 100)] {
-            let (longest, requests) = flood(writers, neighbours).await;
+            let (longest, requests) = flood(writers, neighbours, true).await;
+            let without = flood(writers, neighbours, false).await;
+            println!("{writers}, {neighbours}: {longest:?} and {requests}, or without pressing {without:?}");
+            assert!(without.0 > 5 * OVERDUE, "the load is too light to need it");
             assert!(longest < 2 * OVERDUE, "{writers} beside {neighbours}: {longest:?}");
             assert!(
                 requests > if neighbours == 0 { 20_000 } else { 4000 },

@@ -10,7 +10,7 @@ use crate::keyspace::{Agenda, Bookmarks, Expiry, Keyspace, Moment, Result, Stop,
 impl Rig {
     /// Runs `body` as long work, which lets go of the region's lock between its lookups.
     fn at<T>(&self, heard: u64, ticket: u64, body: impl Fn(&mut Keyspace) -> Result<T>) -> T {
-        let moment = Moment { now: None, doubt_millis: 0, counts_flushes: true, ticket };
+        let moment = Moment { now: None, doubt_millis: 0, is_swept: false, ticket };
         let body = |txn: &mut Txn| {
             txn.set_time(Time { heard, now: None });
             txn.allow(Allowance { work: u64::MAX, memory: None, is_alone: true });
@@ -126,7 +126,7 @@ async fn a_read_deletes_no_members_of_the_collections_that_it_finds_expired() {
         }
         rig.timeline.note(ticket, 1000);
         let ticket = rig.timeline.ticket();
-        let moment = Moment { now: Some(heard), doubt_millis: 0, counts_flushes: true, ticket };
+        let moment = Moment { now: Some(heard), doubt_millis: 0, is_swept: false, ticket };
         let count = |txn: &mut Txn| {
             txn.set_time(Time { heard, now: None });
             let mut keys = Keyspace::new(txn, &rig.timeline, moment);

@@ -109,3 +109,25 @@ fn a_pop_in_doubt_is_not_sent_again_for_a_client_that_has_gone() {
     driver.find_owner();
     assert_eq!((driver.told().as_str(), driver.sent().as_str()), ("-UNKNOWN", ""));
 }
+
+/// B3125
+#[test]
+fn no_more_writes_are_under_way_than_a_docket_has_room_to_answer() {
+    use keelbox_enclave::docket::{Kept, MAX_SESSION_BYTES};
+
+    let mut driver = Driver::asking(&"INCR a\n".repeat(40_000));
+    driver.give_footing(0, 100);
+    let mut answered = 0;
+    while driver.conversation.is_owed() {
+        for order in Vec::from_iter(std::iter::from_fn(|| driver.next_order())) {
+            let unsettled =
+                order.envelope.map(|it| it.number - it.settled).unwrap() as usize + order.batch.requests();
+            assert!(
+                unsettled * (size_of::<Kept>() + format!(":{}\r\n", i64::MAX).len()) <= MAX_SESSION_BYTES
+            );
+            (0..order.batch.requests()).for_each(|_| driver.succeed());
+            answered += order.batch.requests();
+        }
+    }
+    assert_eq!(answered, 40_000);
+}
