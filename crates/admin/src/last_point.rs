@@ -11,7 +11,7 @@ use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, Change, LastPoint, Ma
 use keelbox_ledger_client::{ArchiveId, ArchiveRegister};
 use tokio::time::timeout;
 
-use crate::{Admin, ArchiveLink, Place, QUESTION, archiving::level8::Watch};
+use crate::{Admin, ArchiveLink, Place, QUESTION};
 
 /// So many are asked if the owner cannot say.
 const OTHER_HOSTS: usize = 3;
@@ -26,7 +26,6 @@ pub enum Unarchived {
 /// One deletion's wait, over all its tries.
 pub(crate) struct Vigil<'a> {
     admin: &'a Admin,
-    watch: Watch,
     links: BTreeMap<Place, ArchiveLink>,
     /// What the archives were last asked to have, if there were any.
     awaited: Option<Mark>,
@@ -37,7 +36,7 @@ const NOT_SERVED: &str = "no host serves it, and the archive may lack its last w
 
 impl<'a> Vigil<'a> {
     pub fn new(admin: &'a Admin) -> Self {
-        Self { admin, watch: Watch::default(), links: BTreeMap::new(), awaited: None }
+        Self { admin, links: BTreeMap::new(), awaited: None }
     }
 
     /// What to order once the wait is over. The hold may have lapsed by the time that it arrives.
@@ -59,12 +58,7 @@ impl<'a> Vigil<'a> {
                 "{name} is not deleted, since {obstacle}. To give those writes up, add --skip-archive, or `skip_archive` in the API"
             );
             deadline.retry_after(setback).await?;
-            match self
-                .watch
-                .of_ledger(admin.any_head(&name))
-                .await?
-                .filter(|it| it.tenant() == head.tenant() && !it.is_deleted())
-            {
+            match admin.any_head(&name).await?.filter(|it| it.tenant() == head.tenant() && !it.is_deleted()) {
                 None => return Ok(()),
                 Some(next) if next.generation() >= head.generation() => {
                     admin.require_descent(head, &next).await?;
@@ -78,18 +72,16 @@ impl<'a> Vigil<'a> {
     /// The archives that must have the tenant, and what to say if one does not.
     async fn archives(&mut self, head: &Head) -> Result<(Vec<ArchiveId>, String)> {
         let (admin, group) = (self.admin, [self.admin.ledger.group_of(&head.descriptor().name)]);
-        let (registers, mut archives) =
-            tokio::try_join!(admin.archive_registers(&group), self.watch.running(admin, group[0]))?;
+        let (registers, mut archives) = (admin.archive_registers(&group).await?, Vec::new());
         // A ledger that has lost its disks knows no archive until that one's next round.
-        let Some(registers) = registers.filter(|it| it.merged != ArchiveRegister::default()) else {
-            // One that cannot reach the ledger counts while the hosts hear it.
-            for reply in self.ask_near(head, &ArchiveRequest::Archivers, self.watch.has_seen_any()).await {
+        if registers.merged == ArchiveRegister::default() {
+            for reply in self.ask_near(head, &ArchiveRequest::Archivers, false).await {
                 if let ArchiveReply::Archivers(more) = reply {
                     archives.extend(more);
                 }
             }
             return Ok((archives, NOT_STORED.into()));
-        };
+        }
         let register = &registers.merged;
         archives.extend(register.archives.keys().filter(|id| !register.is_retired(**id)));
         let unstored = format!(

@@ -6,7 +6,6 @@ use anyhow::Result;
 use futures::future::join_all;
 use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_enclave::admin::{Order, Outcome};
-use keelbox_machine::level::Level;
 
 use crate::{Admin, Place, QUESTION};
 
@@ -14,9 +13,6 @@ impl Admin {
     /// Names a tenant whose copy must leave `host`, and fits on none of the `others`. A host that does not answer may
     /// have room.
     pub(crate) async fn lack_of_room(&self, host: &HostName, others: &[Place]) -> Result<Option<String>> {
-        if !self.machine.levels.allow(Level::NINE) {
-            return Ok(None);
-        }
         let mut heads = self.heads_on(host).await?;
         heads.retain(|head| !head.is_deleted() && needs_a_new_holder(head, others));
         let (sizes, rooms) = tokio::join!(

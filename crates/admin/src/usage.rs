@@ -19,7 +19,7 @@ use keelbox_enclave::{
     keep_highest, sum_of,
 };
 use keelbox_ledger_client::{Account, Billed};
-use keelbox_machine::{Backoff, level::Level};
+use keelbox_machine::Backoff;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -158,9 +158,9 @@ impl Admin {
         Ok(Reading { accounts, missing_hosts, stored, counts, billed })
     }
 
-    /// The ledger must have answered already, since it says the level before that.
-    async fn forerunners(&self, group: usize) -> Result<Vec<Account>> {
-        let (mut all, mut is_all) = (Vec::<Account>::new(), !self.machine.levels.allow(Level::NINE));
+    /// The tenants whose names have been used again, oldest first.
+    pub(crate) async fn forerunners(&self, group: usize) -> Result<Vec<Account>> {
+        let (mut all, mut is_all) = (Vec::<Account>::new(), false);
         while !is_all {
             let page;
             (page, is_all) =

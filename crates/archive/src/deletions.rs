@@ -22,7 +22,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 /// Keeps asking every host, and passes their answers on.
 pub(crate) async fn listen(
     admin: &Admin,
-    archive: watch::Receiver<ArchiveId>,
+    mut registered: watch::Receiver<Option<ArchiveId>>,
     hear: impl Fn(BTreeSet<Key>),
 ) -> Infallible {
     let mut links = BTreeMap::new();
@@ -36,7 +36,10 @@ pub(crate) async fn listen(
                 links.insert(place, link);
             }
         }
-        let archive = *archive.borrow();
+        let Some(archive) = *registered.borrow_and_update() else {
+            let _ = timeout(PAUSE, registered.changed()).await;
+            continue;
+        };
         let ask = async |link: &ArchiveLink| match link.call(ArchiveRequest::Awaited(archive), QUESTION).await
         {
             Ok(Ok(ArchiveReply::Awaited(names))) => names,

@@ -11,17 +11,14 @@ use crate::{Archive, Fault, Shard, format, root::ROOT};
 #[derive(Default)]
 pub struct Reported {
     register: ArchiveRegister,
-    /// Otherwise it has only what level 8 kept, if anything.
-    is_registered: bool,
 }
 
 impl Archive {
     /// To be asked before the shards are read. It waits for the `needed` groups of the ledger.
     pub async fn reported_to(&self, admin: &Admin, needed: &[usize]) -> Result<Reported> {
-        let mut register = admin.archive_registers(needed).await?.unwrap_or_default().merged;
-        let is_registered = register.knows_family(self.identity.family);
-        self.add_page_of_level_8(admin, &mut register).await?;
-        Ok(Reported { register, is_registered })
+        let mut register = admin.archive_registers(needed).await?.merged;
+        self.add_page_of_book(admin, &mut register).await?;
+        Ok(Reported { register })
     }
 
     /// The same archive with a new id. Writers that do this at once all take the same.
@@ -66,13 +63,10 @@ impl Reported {
     }
 
     /// For a writer that is no archiver, whose manifests could otherwise hide that this `shard` was put back.
-    pub async fn prepare_writing(&self, admin: &Admin, shard: &Shard) -> Result<()> {
-        match shard.standing(&self.register) {
-            ArchiveStanding::PutBack if self.is_registered => {
-                Ok(shard.packs.archive.with_new_id().await.map(drop)?)
-            }
-            ArchiveStanding::PutBack => shard.report_put_back(admin, admin.heard_time()).await,
-            _ => Ok(()),
+    pub async fn prepare_writing(&self, shard: &Shard) -> Result<()> {
+        if shard.standing(&self.register) == ArchiveStanding::PutBack {
+            shard.packs.archive.with_new_id().await?;
         }
+        Ok(())
     }
 }

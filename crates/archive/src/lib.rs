@@ -11,6 +11,7 @@
 //! ```
 
 mod archiver;
+mod book;
 mod bucket;
 mod copy;
 mod deletions;
@@ -22,7 +23,6 @@ mod folder;
 pub mod format;
 mod history;
 mod identity;
-mod level8;
 mod location;
 mod mend;
 mod namesakes;

@@ -1,6 +1,5 @@
 //! What an archiver asks of a fleet. An archiver's credential allows all of it, but for retiring an archive.
 
-pub(crate) mod level8;
 pub(crate) mod register;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -12,6 +11,7 @@ use keelbox_enclave::{
     Error,
     admin::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest},
 };
+use keelbox_ledger_client::{ArchiveBook, protocol::FIRST_GROUP};
 use keelbox_seal::Revocation;
 use keelbox_wire::rpc;
 use tokio::time::timeout;
@@ -58,6 +58,11 @@ impl Admin {
     /// Those that the credential's file names, and that are not revoked.
     pub fn hosts_on_file(&self) -> impl Iterator<Item = &Place> {
         self.known.iter().filter(|place| !self.is_revoked(&place.host))
+    }
+
+    /// What level 8 left of each archive.
+    pub async fn archive_book(&self) -> Result<ArchiveBook> {
+        self.of_ledger(self.ledger.archive_book(FIRST_GROUP)).await
     }
 
     pub fn archive_link(&self, place: &Place) -> ArchiveLink {

@@ -3,13 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use futures::{
-    FutureExt, StreamExt,
-    future::{select_all, try_join_all},
-    stream::FuturesUnordered,
-};
+use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
 use keelbox_ledger_client::{ArchiveId, ArchiveRegister, MAX_ARCHIVES, RegisterNote};
-use keelbox_machine::level::Level;
 use keelbox_seal::Power;
 use serde::Serialize;
 use tokio::time::sleep;
@@ -51,29 +46,12 @@ impl Registers {
 }
 
 impl Admin {
-    /// Whether the fleet is at level 9, by any group's word.
-    pub(crate) async fn has_register(&self, patience: Duration) -> Result<bool> {
-        if !self.machine.levels.allow(Level::NINE) {
-            // The ledger says the level before its first answer.
-            let asked = (0..self.ledger.groups()).map(|group| self.ledger.archive_book(group).boxed());
-            self.of_ledger_within(patience, select_all(asked)).await?;
-        }
-        Ok(self.machine.levels.allow(Level::NINE))
-    }
-
-    /// It waits for the `needed` groups, and for at least one. The rest get a moment more. `None` before level 9.
-    pub async fn archive_registers(&self, needed: &[usize]) -> Result<Option<Registers>> {
+    /// It waits for the `needed` groups, and for at least one. The rest get a moment more.
+    pub async fn archive_registers(&self, needed: &[usize]) -> Result<Registers> {
         self.archive_registers_within(self.patience, needed).await
     }
 
-    async fn archive_registers_within(
-        &self,
-        patience: Duration,
-        needed: &[usize],
-    ) -> Result<Option<Registers>> {
-        if !self.has_register(patience).await? {
-            return Ok(None);
-        }
+    async fn archive_registers_within(&self, patience: Duration, needed: &[usize]) -> Result<Registers> {
         let (groups, mut heard) = (0..self.ledger.groups(), BTreeMap::new());
         let ask = |group| self.ledger.archive_register(group).map(move |register| (group, register));
         let mut answers = FuturesUnordered::from_iter(groups.clone().map(ask));
@@ -83,7 +61,7 @@ impl Admin {
         heard.extend(answers.take_until(sleep(QUESTION)).collect::<Vec<_>>().await);
         let mut merged = ArchiveRegister::default();
         heard.values().for_each(|register| merged.merge(register));
-        Ok(Some(Registers { merged, silent: groups.filter(|it| !heard.contains_key(it)).collect(), heard }))
+        Ok(Registers { merged, silent: groups.filter(|it| !heard.contains_key(it)).collect(), heard })
     }
 
     /// For an archiver, which must not wait long for one group.
@@ -105,9 +83,8 @@ impl Admin {
     /// Ends an archive's id, so that deletions no longer wait for it.
     pub async fn retire_archive(&self, archive: ArchiveId) -> Result<()> {
         self.require(Power::Operate)?;
-        self.require_level(Level::NINE).await?;
         let groups = self.ledger_groups();
-        let registers = self.archive_registers(&groups).await?.unwrap_or_default();
+        let registers = self.archive_registers(&groups).await?;
         let descent = registers.merged.descent_of(archive).with_context(|| {
             Code::Usage.saying(format!("no archive has that id; the fleet has {}", registers.listed()))
         })?;
@@ -119,11 +96,7 @@ impl Admin {
 
     /// Each registered archive, and the longest that any has gone unread, once that is overdue.
     pub(crate) async fn survey_archives(&self) -> (Vec<ArchiveStatus>, Option<u64>) {
-        let registers = match self.archive_registers_within(QUESTION, &[]).await {
-            Ok(Some(registers)) => registers,
-            Ok(None) => return (Vec::new(), self.archive_unread().await.map(|it| it.as_secs())),
-            Err(_) => Registers::default(),
-        };
+        let registers = self.archive_registers_within(QUESTION, &[]).await.unwrap_or_default();
         let now = self.heard_time();
         let archives = Vec::from_iter(registers.merged.archives.iter().map(|(id, it)| ArchiveStatus {
             id: hex::encode(id),

@@ -1,7 +1,6 @@
 //! An archiver's rounds: ask the hosts what has changed, and then give each shard its points and some of its pruning.
 
 mod fates;
-mod level8;
 mod once;
 mod registration;
 mod round;
@@ -9,7 +8,6 @@ mod tended;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    future::pending,
     str::FromStr,
     time::Duration,
 };
@@ -81,8 +79,8 @@ pub struct Archiver<'a> {
     fate_patience: Duration,
     /// It makes points only for deletions, and leaves the reserve to the archive's own archivers.
     is_on_call: bool,
-    /// The id under which it asks the hosts for deletions. It is that of level 8 until the archive is registered.
-    id_for_hosts: watch::Sender<ArchiveId>,
+    /// The id under which it asks the hosts for deletions, once the archive is registered.
+    id_for_hosts: watch::Sender<Option<ArchiveId>>,
     /// It has begun afresh in this round.
     has_new_id: bool,
 }
@@ -93,7 +91,7 @@ impl<'a> Archiver<'a> {
         let shards = own.map(|it| (it, Tended::new(&archive, it))).collect();
         Self {
             admin,
-            id_for_hosts: watch::Sender::new(archive.id_at_level_8()),
+            id_for_hosts: watch::Sender::new(None),
             archive,
             settings,
             fleet: Fleet::default(),
@@ -114,7 +112,7 @@ impl<'a> Archiver<'a> {
             Self { is_on_call: true, ..Self::new(admin, archive, Settings { every: ON_CALL, share }) };
         archiver.fate_patience = QUESTION;
         let failures = archiver.round(|_, _, _| false).await?.failures;
-        let is_registered = *archiver.id_for_hosts.borrow() == archiver.archive.identity.id;
+        let is_registered = *archiver.id_for_hosts.borrow() == Some(archiver.archive.identity.id);
         failures.into_iter().next().filter(|_| !is_registered).map_or(Ok(archiver), Err)
     }
 
@@ -130,20 +128,9 @@ impl<'a> Archiver<'a> {
                 !awaited.is_empty()
             });
         };
-        let (admin, id, mut registered) =
-            (self.admin, self.id_for_hosts.subscribe(), self.id_for_hosts.subscribe());
-        let attend = async {
-            tokio::select! {
-                biased;
-                _ = registered.changed() => {}
-                () = async { admin.attend(archive.id_at_level_8()).await; pending().await } => {}
-            }
-            admin.end_attendance(archive.id_at_level_8()).await;
-            pending().await
-        };
+        let (admin, id) = (self.admin, self.id_for_hosts.subscribe());
         tokio::select! {
             biased;
-            never = attend => never,
             never = deletions::listen(admin, id, hear) => match never {},
             replaced = self.make_rounds(awaited, report) => replaced,
         }

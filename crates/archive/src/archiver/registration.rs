@@ -5,19 +5,11 @@ use std::ops::RangeInclusive;
 use anyhow::{Result, anyhow};
 use futures::future::join_all;
 use keelbox_admin::Registers;
-use keelbox_ledger_client::{ArchiveId, ArchivePage, RegisterNote, ShardProgress};
+use keelbox_ledger_client::{ArchiveId, RegisterNote, ShardProgress};
 use tokio::time::timeout;
 
 use super::{Archiver, Round, Tended};
 use crate::{Archive, Fault, fleet::QUESTION};
-
-/// What the ledger said of archives as a round began.
-pub(super) enum Known {
-    /// They have this archive, unless the round has a failure that says why not.
-    Registers(Registers),
-    /// `None` while the first group is down.
-    Book(Option<ArchivePage>),
-}
 
 /// Marks a failure to tell the ledger.
 #[derive(Debug, thiserror::Error)]
@@ -43,12 +35,8 @@ impl Archiver<'_> {
         (self.archive, self.has_new_id) = (archive, true);
     }
 
-    pub(super) async fn enter(&mut self, registers: Option<Registers>, round: &mut Round) -> Result<Known> {
-        let Some(mut registers) = registers else {
-            // Other groups' tenants get their points while the first is down.
-            let page = timeout(QUESTION, self.archive.page_of_level_8(self.admin)).await;
-            return Ok(Known::Book(page.ok().and_then(Result::ok).map(Option::unwrap_or_default)));
-        };
+    /// The result has this archive, unless the round has a failure that says why not.
+    pub(super) async fn enter(&mut self, mut registers: Registers, round: &mut Round) -> Result<Registers> {
         let (id, is_put_back) = (self.archive.identity.id, self.is_put_back());
         if is_put_back || id == ArchiveId::default() || registers.merged.is_retired(id) {
             self.adopt(self.archive.with_new_id().await?);
@@ -61,7 +49,7 @@ impl Archiver<'_> {
             }
         }
         let (archive, id) = (&self.archive, self.archive.identity.id);
-        let _ = timeout(QUESTION, archive.add_page_of_level_8(self.admin, &mut registers.merged)).await;
+        let _ = timeout(QUESTION, archive.add_page_of_book(self.admin, &mut registers.merged)).await;
         let new = registers.merged.registration(
             archive.identity,
             archive.shown_url(),
@@ -72,29 +60,21 @@ impl Archiver<'_> {
         let entries = lacking
             .map(|(group, _)| self.admin.note_in_register(*group, id, RegisterNote::Enter(new.clone())));
         let failure = join_all(entries).await.into_iter().find_map(Result::err);
-        self.id_for_hosts.send_if_modified(|told| failure.is_none() && std::mem::replace(told, id) != id);
+        self.id_for_hosts.send_if_modified(|told| failure.is_none() && told.replace(id) != Some(id));
         if let Some(failure) = failure {
             round.failures.push(failure.context(Unheard));
         }
         registers.merged.archives.insert(id, new);
-        Ok(Known::Registers(registers))
+        Ok(registers)
     }
 
     /// `read` is from the round's start to when the next is overdue. False if no group has registered the round.
     pub(super) async fn report_to_the_ledger(
         &self,
-        known: &Known,
+        registers: &Registers,
         read: RangeInclusive<u64>,
         round: &mut Round,
     ) -> bool {
-        let registers = match known {
-            Known::Registers(registers) => registers,
-            Known::Book(Some(page)) => {
-                round.failures.extend(self.note_round(page, read).await.err());
-                return true;
-            }
-            Known::Book(None) => return true,
-        };
         let progress = |it: &Tended| ShardProgress {
             counter: it.shard.manifest.counter(),
             read: read.clone(),

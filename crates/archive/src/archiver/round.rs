@@ -4,11 +4,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
+use keelbox_admin::Registers;
 use keelbox_enclave::admin::Mark;
 use keelbox_ledger_client::ArchiveId;
 use tokio::{sync::Semaphore, time::Instant};
 
-use super::{Archiver, Shared, Tended, has, registration::Known};
+use super::{Archiver, Shared, Tended, has};
 use crate::{
     Fault,
     copy::CALLS_AT_ONCE,
@@ -61,7 +62,7 @@ impl Archiver<'_> {
     ) -> Result<Round, Fault> {
         let mut round = Round::default();
         match self.prepare(&mut round).await {
-            Ok(known) => self.tend_and_prune(&known, is_wanted, &mut round).await,
+            Ok(registers) => self.tend_and_prune(&registers, is_wanted, &mut round).await,
             Err(error) => round.failures.push(error),
         }
         round.has_gone_back |= std::mem::take(&mut self.has_new_id);
@@ -71,13 +72,13 @@ impl Archiver<'_> {
 
     async fn tend_and_prune(
         &mut self,
-        known: &Known,
+        registers: &Registers,
         is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool,
         round: &mut Round,
     ) {
         // Points must not take the room that a pruning has had. But they are made even if it cannot be set aside.
         let _ = self.keep_reserve().await;
-        self.tend_shards(known, is_wanted, round).await;
+        self.tend_shards(registers, is_wanted, round).await;
         if self.shards.values().any(|it| it.lacks_room) {
             let pruned = self.prune_in_the_reserve(round).await;
             round.failures.extend(pruned.err());
@@ -88,13 +89,13 @@ impl Archiver<'_> {
     }
 
     /// Hears the hosts and the ledger, and copies the fleet's revocations.
-    async fn prepare(&mut self, round: &mut Round) -> Result<Known> {
+    async fn prepare(&mut self, round: &mut Round) -> Result<Registers> {
         let (archive, share) = (&self.archive, self.settings.share);
         let survey = self.fleet.survey(self.admin, |name| share.has(archive.shard_of(name)));
         let (failures, registers) = tokio::try_join!(survey, self.admin.archive_registers(&[]))?;
         round.failures.extend(failures);
         self.follow_root().await?;
-        let (known, now) = (self.enter(registers, round).await?, self.admin.heard_time());
+        let (registers, now) = (self.enter(registers, round).await?, self.admin.heard_time());
         let (decrees, hosts) = (self.admin.heard_roster().decrees().to_vec(), self.admin.heard_revocations());
         let mends =
             self.mended_at.is_none_or(|at| now.abs_diff(at) >= self.archive.root.retention().between_looks());
@@ -102,7 +103,7 @@ impl Archiver<'_> {
             Ok(()) if mends => self.mended_at = Some(now),
             outcome => round.failures.extend(outcome.err()),
         }
-        Ok(known)
+        Ok(registers)
     }
 
     async fn keep_reserve(&mut self) -> Result<(), Fault> {
@@ -136,7 +137,7 @@ impl Archiver<'_> {
 
     async fn tend_shards(
         &mut self,
-        known: &Known,
+        registers: &Registers,
         is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool,
         round: &mut Round,
     ) {
@@ -148,7 +149,7 @@ impl Archiver<'_> {
             admin: self.admin,
             fleet: &self.fleet,
             served: &served,
-            known,
+            registers,
             fate_patience: self.fate_patience,
             calls,
             retention: archive.root.retention(),
@@ -186,20 +187,21 @@ impl Archiver<'_> {
         if round.expiry.is_some() {
             self.shards.values_mut().for_each(|it| it.whole_at = None);
         }
-        let id = match known {
-            Known::Book(_) => archive.id_at_level_8(),
+        if self.is_put_back() {
             // Nothing more is said under this id.
-            Known::Registers(_) if self.is_put_back() => {
-                round.has_more = true;
-                return;
-            }
-            Known::Registers(_) => archive.identity.id,
-        };
+            round.has_more = true;
+            return;
+        }
         let overdue =
             self.admin.heard_time().saturating_add((OVERDUE.0 * every).max(OVERDUE.1).as_millis() as u64);
         // Nobody may rely on a point whose loss the ledger could not show.
-        if self.report_to_the_ledger(known, now..=overdue, round).await && round.expiry.is_none() {
-            self.report_to_the_hosts(id, &served, Duration::from_millis(now) + began.elapsed()).await;
+        if self.report_to_the_ledger(registers, now..=overdue, round).await && round.expiry.is_none() {
+            self.report_to_the_hosts(
+                archive.identity.id,
+                &served,
+                Duration::from_millis(now) + began.elapsed(),
+            )
+            .await;
         }
     }
 

@@ -6,13 +6,13 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
-use keelbox_admin::Admin;
+use keelbox_admin::{Admin, Registers};
 use keelbox_chain::HostName;
 use keelbox_enclave::admin::Mark;
 use keelbox_ledger_client::ArchiveStanding;
 use tokio::{sync::Semaphore, time::Instant};
 
-use super::{Round, has, level8, registration::Known};
+use super::{Round, has};
 use crate::{
     Archive, Fault, Retention, Shard,
     copy::Copier,
@@ -39,7 +39,6 @@ pub(super) struct Tended {
     pub whole_at: Option<u64>,
     /// That of a later round, and the tenants that it has yet to have of that one's.
     owed: Option<(u64, BTreeSet<Key>)>,
-    pub level_8: level8::Notes,
     /// Tenants that no host serves and the ledger does not know. They are asked about again a while after this time.
     pub unknown: (BTreeSet<Key>, u64),
     /// Living tenants that no host serves. Each has its owner, and whether the archive was last seen to have it as suspended.
@@ -51,7 +50,7 @@ pub(super) struct Shared<'a> {
     pub admin: &'a Admin,
     pub fleet: &'a Fleet,
     pub served: &'a BTreeMap<Key, (Mark, &'a Host)>,
-    pub known: &'a Known,
+    pub registers: &'a Registers,
     pub calls: Semaphore,
     pub retention: Retention,
     pub slice: Duration,
@@ -71,7 +70,6 @@ impl Tended {
             read_at: None,
             whole_at: None,
             owed: None,
-            level_8: Default::default(),
             unknown: Default::default(),
             unserved: BTreeMap::new(),
         }
@@ -119,21 +117,15 @@ impl Tended {
         round: &mut Round,
     ) -> Result<()> {
         self.catch_up(shared.now, round).await?;
-        match shared.known {
-            Known::Book(page) => self.note_put_back(shared, page.as_ref(), round).await,
-            Known::Registers(registers) => {
-                let (register, packs) = (&registers.merged, &self.shard.packs);
-                self.shard.known =
-                    register.progress(packs.archive.identity.id, packs.shard).map(|it| it.counter);
-                if self.shard.standing(register) == ArchiveStanding::PutBack {
-                    self.put_back_at.get_or_insert(shared.now);
-                }
-                if self.put_back_at.is_some() {
-                    // New manifests would hide it, so the archive first takes a new id.
-                    round.has_gone_back = true;
-                    return Ok(());
-                }
-            }
+        let (register, packs) = (&shared.registers.merged, &self.shard.packs);
+        self.shard.known = register.progress(packs.archive.identity.id, packs.shard).map(|it| it.counter);
+        if self.shard.standing(register) == ArchiveStanding::PutBack {
+            self.put_back_at.get_or_insert(shared.now);
+        }
+        if self.put_back_at.is_some() {
+            // New manifests would hide it, so the archive first takes a new id.
+            round.has_gone_back = true;
+            return Ok(());
         }
         self.read_at = Some(shared.now);
         match self.add_points(shared, keys, is_wanted, round).await {

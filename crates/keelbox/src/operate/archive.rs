@@ -16,7 +16,6 @@ use keelbox_archive::{
 };
 use keelbox_chain::{Point, TenantId, TenantName};
 use keelbox_fleet::Access;
-use keelbox_machine::level::Level;
 use keelbox_node::process;
 use parking_lot::Mutex;
 use serde_json::json;
@@ -181,7 +180,7 @@ async fn forget(fleet: &Fleet, archive: &Archive, name: &TenantName, id: Option<
     let (asked, mut in_fleet) = (ask_if_named(fleet, archive).await, None);
     let shard = archive.shard(archive.shard_of(name)).await?;
     if let Some((admin, reported)) = asked {
-        reported.prepare_writing(&admin, &shard).await?;
+        reported.prepare_writing(&shard).await?;
         in_fleet = admin.any_head(name).await.ok().flatten().map(|head| head.tenant());
     }
     let id = if id.is_some() { id } else { shard.namesakes(name, in_fleet).only()? };
@@ -207,8 +206,7 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
     let usual = (access.hosts.len().div_ceil(SHARDS.0) as u32).clamp(SHARDS.1, MAX_SHARDS);
     let retention = Retention(args.keep.unwrap_or(USUAL_KEEP));
     let terms = Terms { shards: args.shards.unwrap_or(usual), fleet: &access.credential.ca, retention };
-    let opening = Archive::open_or_create(&args.to, &terms, fleet.timeout);
-    let archive = if args.once { opening.await? } else { admin.attend_while(opening).await? };
+    let archive = Archive::open_or_create(&args.to, &terms, fleet.timeout).await?;
     let shards = archive.shards();
     ensure!(
         args.shards.is_none_or(|it| it == shards),
@@ -264,7 +262,6 @@ pub async fn during<T>(
     if archives.is_empty() {
         return deletion.await;
     }
-    admin.require_level(Level::NINE).await?;
     let open = async |location: &Location| {
         let archive = Archive::open(location, admin.patience()).await?;
         let ready = async {

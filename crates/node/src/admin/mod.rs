@@ -11,7 +11,6 @@ mod create;
 mod holds;
 mod inspect;
 mod last_points;
-mod level_8;
 mod orders;
 mod permit;
 mod recover;

@@ -9,7 +9,6 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
 use keelbox_chain::{Digest, Head, Record, TenantId};
 use keelbox_enclave::{
     Env, Error,
@@ -24,7 +23,6 @@ use tokio::{sync::Semaphore, time::timeout};
 use super::{
     Caller,
     create::{admit, until_writable},
-    level_8::{self, Unsent},
     link_failed,
     reservation::Reservation,
     unpack::{Placed, clear, next, unpack},
@@ -49,13 +47,10 @@ impl Recoverer {
         // A crash may have left some there.
         let all = turns.clone().try_acquire_many_owned(Source::AT_ONCE_PER_HOST as u32);
         let (os, leftovers) = (machine.disk.clone(), scratch.clone());
-        let drafts =
-            machine.blocking(move || (level_8::take_marks(&*os, &leftovers), clear(&*os, &leftovers), all).0);
-        let enclave = placer.enclave().clone();
-        tokio::spawn(async move {
-            let drafts = drafts.await;
-            join_all(Vec::from_iter(drafts.iter().map(|it| level_8::remove_files(enclave.env(), it)))).await;
-        });
+        tokio::spawn(machine.blocking(move || {
+            clear(&*os, &leftovers);
+            drop(all);
+        }));
         Self { placer, scratch, turns }
     }
 
@@ -109,10 +104,7 @@ impl Recoverer {
         let key = env.keys.key_of(&draft).map_err(unsealable)?;
         // Entries may name the generations and versions that wrote them, so neither number is used again.
         let generation = source.head().generation().number.saturating_add(1);
-        let (mut reservation, unsent) = match env.machine.levels.allow(Level::NINE) {
-            true => (Some(Reservation::make(env, &draft).await?), None),
-            false => (None, Some(Unsent::mark(env, scratch, &draft).await?)),
-        };
+        let reservation = Reservation::make(env, &draft).await?;
         let placed =
             Placed::copy(&self.placer, opened, (&draft, &key), generation, source.version().number).await?;
         // A drain counts only heads, so one that began during the copy may be over.
@@ -126,26 +118,12 @@ impl Recoverer {
             placed.discard(env).await;
             return Err(Error::try_again("this host is stopping"));
         }
-        if let Some(unsent) = unsent {
-            match unsent.unmark(env, &draft).await {
-                Ok(made) => reservation = made,
-                Err(error) => {
-                    placed.discard(env).await;
-                    return Err(error);
-                }
-            }
-        }
         let (id, descriptor) = (draft.tenant(), placed.descriptor.clone());
         let fence =
             Record::create_with(placed.version, id, descriptor, env.machine.random(), &key.signing_key());
         let fence = env.stamped(fence, None, caller.label().as_ref(), &key.signing_key());
-        if let Err(error) = enclave.publish_after(*after, name, fence).await {
-            if reservation.is_none() && level_8::can_never_land(env, &draft, *after).await {
-                placed.discard(env).await;
-            }
-            return Err(error);
-        }
-        reservation.into_iter().for_each(Reservation::finish);
+        enclave.publish_after(*after, name, fence).await?;
+        reservation.finish();
         let (from, version) = (source.head().tenant(), source.version().number);
         tracing::warn!(tenant = %name, %from, version, "recovered as a new tenant");
         env.save_creations().await?;
