@@ -105,6 +105,7 @@ paths:
       operationId: getTenant
       summary: Show a tenant's state, and what each copy holds
       x-role: viewer
+      parameters: [{$ref: "#/components/parameters/Id"}]
       responses:
         "200":
           description: The tenant
@@ -113,6 +114,7 @@ paths:
     delete:
       operationId: deleteTenant
       summary: Delete a tenant, and its data from every host
+      description: For a day after a name has been used again, a deletion without `id` gets 409, since it may be a repeat.
       x-role: operator
       requestBody:
         content:
@@ -123,6 +125,7 @@ paths:
               additionalProperties: false
               properties:
                 skip_archive: {type: boolean, description: Do not wait until every archive has stored its last writes}
+                id: {$ref: "#/components/schemas/MeantId"}
       responses:
         "200":
           description: It is deleted, now or earlier
@@ -216,6 +219,7 @@ paths:
       operationId: rotateSecret
       summary: Give a tenant a new secret, and close the connections of the old one
       x-role: operator
+      requestBody: {$ref: "#/components/requestBodies/Which"}
       responses:
         "200":
           description: The new secret
@@ -248,6 +252,7 @@ paths:
                 requests_per_second: {$ref: "#/components/schemas/Limit"}
                 traffic_bytes_per_second: {$ref: "#/components/schemas/Limit"}
                 connections: {$ref: "#/components/schemas/Limit"}
+                id: {$ref: "#/components/schemas/MeantId"}
       responses:
         "200":
           description: All its limits, once the change is anchored
@@ -269,6 +274,7 @@ paths:
               additionalProperties: false
               properties:
                 quota_bytes: {$ref: "#/components/schemas/Count"}
+                id: {$ref: "#/components/schemas/MeantId"}
       responses:
         "204": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -278,6 +284,7 @@ paths:
       operationId: suspendTenant
       summary: End a tenant's connections and programs, and keep its data and secrets
       x-role: provisioner
+      requestBody: {$ref: "#/components/requestBodies/Which"}
       responses:
         "204": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -287,6 +294,7 @@ paths:
       operationId: resumeTenant
       summary: Let a suspended tenant's clients in again
       x-role: provisioner
+      requestBody: {$ref: "#/components/requestBodies/Which"}
       responses:
         "204": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -296,6 +304,7 @@ paths:
       operationId: listCredentials
       summary: List a tenant's further credentials, without their secrets
       x-role: viewer
+      parameters: [{$ref: "#/components/parameters/Id"}]
       responses:
         "200":
           description: Oldest first
@@ -317,6 +326,7 @@ paths:
               properties:
                 label: {$ref: "#/components/schemas/Name"}
                 read_only: {type: boolean}
+                id: {$ref: "#/components/schemas/MeantId"}
       responses:
         "201":
           description: The secret, which is shown only once, and the name to log in with
@@ -337,6 +347,7 @@ paths:
       operationId: revokeCredential
       summary: End one credential, with its connections and programs
       x-role: operator
+      requestBody: {$ref: "#/components/requestBodies/Which"}
       responses:
         "204": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -356,6 +367,7 @@ paths:
               additionalProperties: false
               properties:
                 host: {$ref: "#/components/schemas/Name"}
+                id: {$ref: "#/components/schemas/MeantId"}
       responses:
         "204": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -370,6 +382,7 @@ paths:
           in: query
           description: A reply of KEELBOX.RECEIPT
           schema: {type: string}
+        - $ref: "#/components/parameters/Id"
       responses:
         "200":
           description: The findings. The chain is sound if `lost` is empty
@@ -507,6 +520,7 @@ components:
     Tenant: {name: tenant, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     Host: {name: host, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     Label: {name: label, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    Id: {name: id, in: query, schema: {$ref: "#/components/schemas/MeantId"}}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -531,6 +545,16 @@ components:
               host:
                 description: By default a lightly loaded one
                 $ref: "#/components/schemas/Name"
+              id: {$ref: "#/components/schemas/MeantId"}
+    Which:
+      content:
+        application/json:
+          schema:
+            type: object
+            required: []
+            additionalProperties: false
+            properties:
+              id: {$ref: "#/components/schemas/MeantId"}
   responses:
     Done: {description: The change is anchored}
     Created:
@@ -575,6 +599,7 @@ components:
     Count: {type: integer, format: int64, minimum: 0}
     CountIfKnown: {type: [integer, "null"], format: int64, minimum: 0}
     Id: {type: string, pattern: "^[0-9a-f]{32}$", description: A name that is used again gets another id}
+    MeantId: {$ref: "#/components/schemas/Id", description: "That of the tenant in the path, so that no other which has its name is taken for it"}
     Objects: {type: array, items: {type: object}}
     Limit: {type: [integer, "null"], format: int64, minimum: 1, description: Null is no limit}
     Limits:

@@ -50,4 +50,4 @@ Level 8 had hidden that circle: its rule came with a decree, so a node with no r
 
 ## What is left
 
-`tenant recover` does not check the id, so a fleet that is rebuilt without the flag, and filled one tenant at a time, still takes the lost fleet's appointed machines. So does one that archives a new tenant before its recovery.
+A backup's file names no ledger. So a fleet that is rebuilt without the flag, and filled only from backups, still takes the lost fleet's appointed machines.

@@ -16,7 +16,7 @@ Any manifest with a number above the ledger's counter was taken to be built on t
 
 A manifest has an ancestry: the numbers and digests of those before it. A shard above its counter is current only if the counter's manifest is among them. Every writer appends, and an archiver cuts the list back to the counter that it was judged by. A counter from before the list's start passes, since only a group that was down or rewound has one.
 
-`forget` may not know the fleet's level, so it never begins an ancestry. A copy from before level 9 would then still pass, so the counter says whether its manifest has one. And an archiver that begins one puts its counter first, or it would vouch for what `forget` had done before.
+`forget` in 0.9.0 could not know the fleet's level, and so began no ancestry. Now every fleet has level 9, and it does. A copy from before that level must not pass, so the counter says whether its manifest has one. And an archiver that begins one puts its counter first, or it would vouch for what `forget` had done before.
 
 These were weighed, and not built.
 
@@ -35,4 +35,4 @@ These were weighed, and not built.
 
 A manifest has about 12 bytes more for each commit since the ledger last heard. 0.8.0 cannot read it, so it is written only at level 9.
 
-A shard that no archiver has written at level 9 is still judged by its number.
+A counter from level 8 has no digest. It still tells the commits of a `forget` from its own, since those have an ancestry. `cargo test -p keelbox-ledger-client forgetting_hides` has that case.

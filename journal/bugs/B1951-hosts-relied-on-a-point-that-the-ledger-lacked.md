@@ -24,4 +24,6 @@ My first fix asked for the tenant's own group, which is the only one that its re
 
 ## Cost
 
-After a note that fails, the lag falls one round later. A recovery can still miss a put-back while every group that took the note is down.
+After a note that fails, the lag falls one round later.
+
+The groups that took a note may all be down, and no quorum can be asked for: an archiver must serve with only one group, and so must a recovery. So while any group is silent, `tenant recover` needs `--at`, unless the tenant's head shows that the point has its last write. `verify` and `forget` wait for every group, as `archive recover` does.

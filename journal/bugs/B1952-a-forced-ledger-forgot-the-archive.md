@@ -14,9 +14,9 @@ At level 9 a deletion went only by the register, which had gone with the disks. 
 
 ## Fix
 
-While the register is empty, a deletion asks the hosts too. That wakes the archivers, which register their archives again.
+A deletion asks the tenant's owner too, which remembers every archive that it has heard of and that is not retired. That wakes the archivers, which register their archives again. `archive retire` takes an id that only hosts remember.
 
-0.8.0 passes the same test. Asking always was rejected. A host remembers an id for 10 s, so every deletion would wait that long after an archiver's start, and after a retirement.
+The first fix asked only while the register was empty, and only about running archivers. One archive's return then hid the others, and a timer's archive was forgotten. Asking always had been rejected, since a host remembered an id for 10 s after its retirement. The register now says which of those to leave out.
 
 ## Test
 
@@ -24,6 +24,6 @@ While the register is empty, a deletion asks the hosts too. That wakes the archi
 
 ## Cost
 
-One more question in a fleet that has never had an archive, as at level 8.
+One more question for each deletion.
 
-Nothing remembers an archive that has no running archiver, and one archive's return hides the others until their own rounds. So the steps for forcing a ledger end with a round for each.
+A host keeps the ids only in memory. If the owner has restarted too, nothing remembers an archive that has no running archiver, so the steps for forcing a ledger still end with a round for each. A file on the host would close that, and was not built.

@@ -178,6 +178,9 @@ class Lab(Fleet):
     def status_of(self, tenant: Tenant) -> Any:
         return next(it for it in self.status()["tenants"] if it["name"] == tenant.name)
 
+    def id_of(self, name: str) -> str:
+        return str(json.loads(self.admin("tenant", "show", name, "--json"))["id"])
+
     def owner(self, tenant: Tenant) -> str:
         return str(self.status_of(tenant)["host"])
 

@@ -23,6 +23,8 @@ class MockBucket:
     def __init__(self, labs: Labs, lab: Lab) -> None:
         self.labs, self.lab, self.lock = labs, lab, threading.Lock()
         self.objects: dict[str, bytes] = {}
+        # Each of these prefixes has its next `PUT` refused, as by a store that is busy with the object.
+        self.busy: list[str] = []
 
     def client(self, before: Callable[[str], None] = lambda _: None) -> Archive:
         """`before` is given each request's method and path, before that request takes effect."""
@@ -58,6 +60,9 @@ class MockBucket:
         if method == "PUT":
             if headers["if-none-match"] and key in self.objects:
                 return 412, b"", {}
+            if prefix := next(filter(key.startswith, self.busy), None):
+                self.busy.remove(prefix)
+                return 409, b"<Error><Code>OperationAborted</Code></Error>", {}
             self.objects[key] = body
             return 200, b"", {}
         if method == "POST":

@@ -1,25 +1,19 @@
 """A deletion waits until every archive has the tenant's last writes."""
 
-import json
 import shutil
 import signal
 import socket
-import subprocess
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
-from pathlib import Path
+from contextlib import closing, suppress
 
 import pytest
 import redis
-from archives import Archive, registered, tenant_in
-from fleet import KEELBOX, Fleet
+from archives import Archive, registered
 from lab import Labs
 from proxy import Proxy
 from test_api import checked, serve
 from test_archive_outages import FullBucket
-from test_upgrade import keelbox, settled, started, succeeds
 from waiting import eventually, within
 
 pytestmark = pytest.mark.bug("B936")

@@ -10,6 +10,7 @@ import pytest
 from archives import Archive, registered
 from fleet import Tenant
 from lab import Lab, Labs
+from test_archive_register import copy_of
 from test_ledger_power_cuts import empty, force, reinstate
 from waiting import eventually, within
 
@@ -19,6 +20,19 @@ def two_groups(labs: Labs) -> tuple[Lab, list[list[str]]]:
     lab = labs.start("--ledger-replicas=6", "--ledger-groups=2", hosts=1, tenants=8)
     first, second = ({name for name, _ in group["replicas"]} for group in lab.status()["ledger"])
     return lab, [sorted(first - second)[:2], sorted(second - first)[:2]]
+
+
+def cut_off(archive: Archive, group: int) -> Archive:
+    """Its commands cannot reach that group of the ledger."""
+    lab, source = archive.lab, Path(__file__).with_name("refuse_ports.c")
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", library := lab.folder / "refuse_ports.so", source, "-ldl"],
+        check=True,
+    )
+    ports = " ".join(
+        str(lab.address(name, "peers")[1]) for name, _ in lab.status()["ledger"][group]["replicas"]
+    )
+    return Archive(lab, archive.url, {"LD_PRELOAD": str(library), "REFUSED_PORTS": f" {ports} "})
 
 
 @pytest.mark.bug("B936")
@@ -57,6 +71,45 @@ def test_a_deletion_waits_for_a_running_archiver_that_a_forced_ledger_has_forgot
     assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
 
 
+@pytest.mark.bug("B1952")
+def test_a_deletion_waits_for_a_timers_archive_that_a_forced_ledger_has_forgotten(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1, tenants=2))).once()
+    [kept], other = registered(lab), Archive(lab, f"{labs.folder}/other")
+    Archive(lab, f"{labs.folder}/given up").once()
+    [given_up] = registered(lab).keys() - {kept}
+    lab.kill(*lab.replicas)
+    empty(lab, *lab.replicas)
+    lab.start(*lab.replicas)
+    force(lab)
+    reinstate(lab)
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
+    other.once()
+    delete = "tenant", "delete", tenant.name, "--yes", "--archive", other.url
+    assert kept in lab.operate(*delete, "--timeout=3s").stderr
+    lab.admin("archive", "retire", given_up)
+    lab.admin(*delete, "--archive", archive.url)
+    assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
+
+
+@pytest.mark.bug("B1951")
+def test_a_recovery_does_not_take_an_old_copy_while_the_group_that_knows_is_down(labs: Labs) -> None:
+    lab, (_, second) = two_groups(labs)
+    (archive := Archive.beside(lab)).once("--shards=1")
+    old = copy_of(archive, "old")
+    for tenant in lab.tenants:
+        lab.insist(tenant, "SET", "key", "value")
+    archiver = cut_off(archive, group=0).start()
+    eventually("it has stored them", lambda: "has every write" in lab.admin("status"))
+    archiver.kill()
+    lab.kill(*second)
+    name = next(it["name"] for it in lab.status()["tenants"] if not it["reason"])
+    assert "may know of later points" in old.failure("tenant", "recover", name, "--as=back")
+    assert (
+        "may know of later points"
+        not in archive.attempt("tenant", "recover", name, "--as=back", "--timeout=3s").stderr
+    )
+
+
 @pytest.mark.bug("B894")
 def test_one_run_does_not_make_a_slower_archiver_overdue(labs: Labs) -> None:
     (archive := Archive.beside(lab := labs.start(hosts=1))).once("--every=1h")
@@ -89,12 +142,8 @@ def test_a_number_that_waited_for_the_ledger_is_not_set_against_a_later_one(labs
 
 @pytest.mark.bug("B936")
 def test_an_archiver_that_cannot_reach_a_tenants_group_is_waited_for(labs: Labs) -> None:
-    (lab, _), library = two_groups(labs), labs.folder / "refuse_ports.so"
-    source = Path(__file__).with_name("refuse_ports.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
-    ports = " ".join(str(lab.address(name, "peers")[1]) for name, _ in lab.status()["ledger"][1]["replicas"])
-    archive = Archive.beside(lab)
-    Archive(lab, archive.url, {"LD_PRELOAD": str(library), "REFUSED_PORTS": f" {ports} "}).start("--shards=1")
+    lab, _ = two_groups(labs)
+    cut_off(archive := Archive.beside(lab), group=1).start("--shards=1")
     eventually("it runs", lambda: "has every write" in lab.admin("status"))
 
     def write_and_delete(tenant: Tenant) -> int:

@@ -1,11 +1,9 @@
 """The ledger knows each archive by its id, wherever it lies, until an operator retires it."""
 
-import json
 import re
 import shutil
 import subprocess
 import threading
-from pathlib import Path
 
 import pytest
 from archives import Archive, registered
@@ -13,7 +11,6 @@ from lab import Labs
 from mock_bucket import Delay, MockBucket
 from test_archive_drill import RELEASES, successor, unpack
 from test_archive_recoveries import lose
-from test_upgrade import keelbox, settled, started, succeeds
 from waiting import eventually
 
 
@@ -182,28 +179,3 @@ def test_two_archives_from_before_ids_get_one_each(labs: Labs) -> None:
     archive.once()
     archive.command("archive", "verify")
     assert len(registered(lab)) == 2 and archive.listed("busy")[-1] == points[-1]
-
-
-@pytest.mark.parametrize("is_put_back", [False, True])
-def test_an_archive_of_level_8_is_registered_with_what_the_ledger_knew(
-    tmp_path: Path, is_put_back: bool
-) -> None:
-    shutil.unpack_archive(RELEASES / "0.8.0.tar.xz", tmp_path)
-    once, verify = ["archive", "run", "--once", "--to=archive"], ["archive", "verify", "--from=archive"]
-    with started(tmp_path, None):
-        tenant = (fleet := settled(tmp_path, tenants=2)).tenants[0]
-        succeeds(tmp_path, *once)
-        shutil.copytree(tmp_path / "archive", tmp_path / "old")
-        fleet.redis(tenant).set("key", "archived")
-        succeeds(tmp_path, *once)
-        assert (tmp_path / "archive/keelbox-archive").read_bytes().startswith(b"keelbox archive 2")
-        assert json.loads(succeeds(tmp_path, "status", "--json"))["archives"] == []
-        if is_put_back:
-            shutil.rmtree(tmp_path / "archive")
-            (tmp_path / "old").rename(tmp_path / "archive")
-        assert keelbox(tmp_path, *verify).returncode == is_put_back
-        succeeds(tmp_path, "upgrade", "finish")
-        assert keelbox(tmp_path, *verify).returncode == is_put_back
-        succeeds(tmp_path, *once)
-        succeeds(tmp_path, *verify)
-        assert len(json.loads(succeeds(tmp_path, "status", "--json"))["archives"]) == 1 + is_put_back

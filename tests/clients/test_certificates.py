@@ -167,7 +167,7 @@ def test_files_as_authorities_send_them_work_or_are_told_why_not(labs: Labs) -> 
         assert cause in lab.operate("certificate", "request", name).stderr
 
 
-@pytest.mark.bug("B1890", "B1904")
+@pytest.mark.bug("B1890", "B1904", "B3019")
 def test_a_certificate_is_installed_only_if_no_host_could_get_its_own(labs: Labs) -> None:
     lab, authority, dns = labs.start(hosts=1), Authority(labs.folder), labs.enter_context(closing(MockDns()))
     signed = authority.sign(lab.admin("certificate", "request", NAME, "*.wild.test"))
@@ -191,6 +191,8 @@ def test_a_certificate_is_installed_only_if_no_host_could_get_its_own(labs: Labs
     for records in {}, {NAME: ["iodef mailto:a@keelbox.test"], "keelbox.test": [by_dns]}:
         assert f"for {NAME}, and pose as the fleet: no CAA record" in refusal(records)
     assert "for *.wild.test" in refusal({NAME: [by_dns], "wild.test": ["issuewild ;"]})
+    assert "for wild.test" in refusal({NAME: [by_dns], "*.wild.test": [by_dns], "wild.test": []})
+    assert "for *.wild.test" in refusal({NAME: [by_dns], "*.wild.test": ["issue ca.test"]})
     assert "\x1b" not in refusal({NAME: ["issue \x1b[2J"]}) != ""
 
     dns.aliases[NAME] = "balancer.test"

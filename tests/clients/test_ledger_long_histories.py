@@ -22,7 +22,7 @@ def test_a_name_that_was_often_reused_brings_no_deleted_tenant_back(labs: Labs) 
     save_ledger(lab)
     lab.insist(first, "SET", "k", "first")
     for turn in range(10):
-        lab.admin("tenant", "delete", "ci", "--yes")
+        lab.admin("tenant", "delete", "ci", "--yes", "--id", lab.id_of("ci"))
         lab.insist(create(lab, "ci"), "SET", "k", turn)
     with ledger_going_back(lab):
         pass

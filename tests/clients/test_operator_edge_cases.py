@@ -4,15 +4,18 @@ import hashlib
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from archives import Archive
 from fleet import KEELBOX
 from installed import install
 from lab import Labs
+from mock_bucket import Delay, MockBucket
 from operating import back_up, consent, create, restore
 from test_administrators import first_of
 from test_api import serve
+from waiting import eventually
 
 
 @pytest.mark.bug("B1163")
@@ -20,7 +23,7 @@ def test_an_idempotency_key_outlasts_the_reuse_of_its_name(labs: Labs) -> None:
     lab = labs.start(hosts=1, tenants=0)
     for key in "first", "second":
         create(lab, "acme", f"--idempotency-key={key}")
-        lab.admin("tenant", "delete", "acme", "--yes")
+        lab.admin("tenant", "delete", "acme", "--yes", "--id", lab.id_of("acme"))
     repeat = lab.operate("tenant", "create", "acme", "--idempotency-key=first")
     assert "has since been deleted" in repeat.stderr, "one key has made two tenants"
 
@@ -39,7 +42,8 @@ def test_repeats_that_overlap_all_find_their_tenant_under_a_used_name(labs: Labs
     with ThreadPoolExecutor(8) as pool:
         for key in range(20):
             assert len(set(pool.map(sign_up, [key] * 8, range(8)))) == 1
-            assert api.call("DELETE", "/v1/tenants/acme").status == 200
+            which = {"id": api.call("GET", "/v1/tenants/acme").body["id"]}
+            assert api.call("DELETE", "/v1/tenants/acme", which).status == 200
 
 
 @pytest.mark.bug("B1165")
@@ -75,3 +79,47 @@ def test_a_time_with_a_named_zone_is_not_said_to_lack_one(labs: Labs) -> None:
     archive = Archive.beside(labs.start(hosts=1, tenants=0))
     ran = archive.attempt("tenant", "recover", "acme", "--as=back", "--at=2026-01-05T15:00[Europe/Paris]")
     assert "names no time zone" not in ran.stderr, "a named zone is taken for none"
+
+
+@pytest.mark.bug("B3069")
+def test_a_restore_refuses_a_drained_host(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    backup = back_up(lab, tenant := lab.tenants[0])
+    lab.admin("host", "drain", *(drained := lab.others(tenant)))
+    status, said = restore(lab, tenant, backup, consent(lab, tenant, backup)[0], "--on", *drained)
+    assert status == 1 and "is drained" in said
+
+
+@pytest.mark.bug("B3068")
+def test_status_waits_for_a_link_to_a_distant_replica_to_open(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    text = Path(lab.cluster["admin_config"]).read_text()
+    ways = [lab.proxy(lab.address(replica, "peers")) for replica in lab.replicas]
+    for way in ways:
+        way.flowing.clear()
+        text = text.replace(f':{way.target[1]}"', f':{way.address[1]}"')
+    (far := lab.folder / "far.toml").write_text(text)
+    with ThreadPoolExecutor() as pool:
+        status = pool.submit(lab.operate, "status", "--config", far)
+        eventually("it dials", lambda: all(way.connections for way in ways))
+        time.sleep(1.2)
+        for way in ways:
+            way.flowing.set()
+        assert "1 of 1 groups have a leader" in status.result().stdout
+
+
+@pytest.mark.bug("B3221")
+def test_a_recovery_goes_elsewhere_if_the_host_that_it_chose_is_drained(labs: Labs) -> None:
+    bucket = MockBucket(labs, lab := labs.start("--copies=1", hosts=2))
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "value")
+    bucket.client().once()
+    (chosen, other), attempts, delay = lab.hosts, labs.folder / "attempts", Delay("GET")
+    lab.admin("host", "drain", other)
+    archive = bucket.client(lambda request: delay(request) if attempts.exists() else None)
+    with ThreadPoolExecutor() as pool:
+        made = pool.submit(archive.recover, tenant.name, "back", f"--attempts={attempts}")
+        assert delay.caught.wait(60)
+        lab.admin("host", "resume", other)
+        lab.admin("host", "drain", chosen)
+        delay.over.set()
+        assert made.result().host == other

@@ -80,8 +80,7 @@ async fn check_request(input: &[u8]) -> bool {
         assert!(key.is_none_or(|key| key.iter().count() == given), "a key was ignored");
     }
     let role = |role: LesserRole| format!("{role:?}").to_lowercase();
-    let new =
-        |it: New| json!({"name": it.name, "quota_bytes": it.quota_bytes.map(|it| it.0), "host": it.host});
+    let new = |it: Cloning| json!({"name": it.name, "quota_bytes": it.quota_bytes.map(|it| it.0), "host": it.host, "id": it.id});
     let filter = |it: Filter| json!({"host": it.host, "after": it.after, "limit": it.limit.map(|it| it.0.to_string())});
     let recovery = |Recovery { name, quota_bytes, host, at, id }| json!({"name": name, "quota_bytes": quota_bytes.map(|it| it.0), "host": host, "at": at, "id": id});
     check_fields(it, |Nothing {}| json!({})).await
@@ -89,9 +88,13 @@ async fn check_request(input: &[u8]) -> bool {
         | check_fields(it, |Host { host }| json!({"host": host})).await
         | check_fields(it, filter).await
         | check_fields(it, recovery).await
-        | check_fields(it, |Quota { quota_bytes }| json!({"quota_bytes": quota_bytes.0})).await
-        | check_fields(it, |Audit { receipt }| json!({"receipt": receipt})).await
-        | check_fields(it, |it: NewCredential| json!({"label": it.label, "read_only": it.read_only})).await
+        | check_fields(it, |Quota { quota_bytes, id }| json!({"quota_bytes": quota_bytes.0, "id": id})).await
+        | check_fields(it, |Audit { receipt, id }| json!({"receipt": receipt, "id": id})).await
+        | check_fields(
+            it,
+            |it: NewCredential| json!({"label": it.label, "read_only": it.read_only, "id": it.id}),
+        )
+        .await
         | check_fields(it, |it: NewAdmin| json!({"label": it.label, "role": role(it.role)})).await
         | check_fields(it, |Revocation { with_issued }| json!({"with_issued": with_issued})).await
 }

@@ -5,13 +5,13 @@
 //! a failover's, only cost a try. So does a rival's rotation.
 
 use anyhow::{Context, Result, bail, ensure};
-use keelbox_chain::{Head, TenantName};
+use keelbox_chain::Head;
 use keelbox_enclave::{
     Error,
     admin::{Change, Order, Outcome},
 };
 
-use crate::{Admin, Code, Coded, Failure, ORDER, Place, caller, last_point::Vigil};
+use crate::{Admin, Code, Coded, Failure, ORDER, Place, caller, last_point::Vigil, named::name_reused};
 
 /// The tenant on either side of one fence.
 pub(crate) struct Step {
@@ -49,7 +49,8 @@ impl Step {
 }
 
 /// For an order whose matter a rival has settled otherwise.
-pub(crate) fn overtaken(name: &TenantName) -> Coded {
+pub(crate) fn overtaken(head: &Head) -> Coded {
+    let name = &head.descriptor().name;
     Code::Unavailable.saying(format!(
         "another order for {name} overtook this one, which had no effect; give it again if it is still wanted"
     ))
@@ -182,8 +183,4 @@ impl Admin {
 /// Whether a try that failed so may have made its fence.
 fn leaves_doubt(error: &anyhow::Error) -> bool {
     !matches!(error.downcast_ref(), Some(Failure::Declined(_, cause)) if !matches!(cause, Error::Unknown(_)))
-}
-
-pub(crate) fn name_reused(name: &TenantName) -> Coded {
-    Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted, and its name reused"))
 }

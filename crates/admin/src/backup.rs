@@ -6,7 +6,7 @@
 use std::io::ErrorKind;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use keelbox_chain::{Head, TenantName};
+use keelbox_chain::Head;
 use keelbox_enclave::{
     Error,
     admin::{BACKUP_SERVICE, Piece, Tally},
@@ -20,7 +20,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Admin, Place};
+use crate::{Admin, Named, Place};
 
 const MAGIC: &[u8; 17] = b"keelbox backup 1\n";
 
@@ -113,12 +113,12 @@ impl Admin {
     /// `progress` is told the bytes so far and in all.
     pub async fn back_up(
         &self,
-        name: &TenantName,
+        tenant: impl Into<Named>,
         mut file: Stream,
         progress: impl Fn(u64, u64),
     ) -> Result<Head> {
         self.require(Power::Operate)?;
-        let (mut piece, mut pieces) = self.start_backup(name).await?;
+        let (mut piece, mut pieces) = self.start_backup(tenant.into()).await?;
         let mut check = Check::start(&piece)?;
         file.write_all(MAGIC).await?;
         let (mut file, _) = Link::new(file).split::<Piece, ()>();
@@ -137,12 +137,13 @@ impl Admin {
     /// The first piece, and the link for the rest.
     pub(crate) async fn start_backup(
         &self,
-        name: &TenantName,
+        mut tenant: Named,
     ) -> Result<(Piece, Receiver<Result<Piece, Error>>)> {
         let deadline = self.deadline();
         loop {
-            let owner = Place::from(&self.head(name).await?.descriptor().owner);
-            match self.begin_backup(name, &owner).await {
+            let head = self.head(tenant).await?;
+            tenant = Named::from(&head);
+            match self.begin_backup(&head).await {
                 Ok(begun) => return Ok(begun),
                 Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => {
                     return Err(error.context("the tenant is refused, so there is no version to back up"));
@@ -152,15 +153,15 @@ impl Admin {
         }
     }
 
-    async fn begin_backup(
-        &self,
-        name: &TenantName,
-        owner: &Place,
-    ) -> Result<(Piece, Receiver<Result<Piece, Error>>)> {
+    async fn begin_backup(&self, head: &Head) -> Result<(Piece, Receiver<Result<Piece, Error>>)> {
+        let (name, owner) = (&head.descriptor().name, Place::from(&head.descriptor().owner));
         let (mut request, mut pieces) =
             self.node.connect(&owner.address, &owner.peer(), BACKUP_SERVICE).await?.split();
         request.send(name).await?;
-        Ok((self.receive(&mut pieces).await?, pieces))
+        let first = self.receive(&mut pieces).await?;
+        // The host goes by the name.
+        ensure!(Check::start(&first)?.head.tenant() == head.tenant(), "{} has another {name}", owner.host);
+        Ok((first, pieces))
     }
 
     pub(crate) async fn receive(&self, pieces: &mut Receiver<Result<Piece, Error>>) -> Result<Piece> {

@@ -418,6 +418,12 @@ impl Creator<'_, '_> {
         if sent.as_ref().is_err_and(|error| Code::of(error) == Code::Refused) {
             admin.compare_copies(&place, None).await;
             ensure!(admin.copies().is_none_or(|now| now >= copies), "the fleet now keeps fewer copies");
+            // Another will do in place of a host that was only chosen, and has been drained since.
+            if self.place.is_none()
+                && let Err(closed) = admin.open_place_of(&place.host).await
+            {
+                bail!("{closed:#}");
+            }
         }
         sent.map(|()| place.host)
     }
@@ -456,7 +462,7 @@ impl Creator<'_, '_> {
 }
 
 /// Whether the try that ended with `error` may yet make the tenant.
-fn leaves_doubt(error: &anyhow::Error) -> bool {
+pub(crate) fn leaves_doubt(error: &anyhow::Error) -> bool {
     error.is::<GoneSilent>()
         || matches!(error.downcast_ref(), Some(Failure::Silent(..) | Failure::Declined(_, Error::Unknown(_))))
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use futures::future::join_all;
-use keelbox_chain::{Head, HostName, PublicKey, TenantId, TenantName};
+use keelbox_chain::{Head, HostName, PublicKey, TenantId};
 use keelbox_enclave::{
     HealError,
     admin::{CopyState, HostReport, Order, Outcome, TenantReport},
@@ -11,7 +11,7 @@ use keelbox_region::{Mismatch, MismatchKind};
 use serde::Serialize;
 
 use crate::{
-    Admin, ORDER, Place,
+    Admin, Named, ORDER, Place,
     rewind::{AWAITS_HOLDERS, LEDGER_WENT_BACK, WENT_BACK_ADVICE},
     survey::{Claim, State, TenantStatus, judge},
 };
@@ -47,8 +47,8 @@ pub struct Holder {
 }
 
 impl Admin {
-    pub async fn diagnose(&self, name: &TenantName) -> Result<Diagnosis> {
-        let head = self.head(name).await?;
+    pub async fn diagnose(&self, tenant: impl Into<Named>) -> Result<Diagnosis> {
+        let head = self.head(tenant).await?;
         let (descriptor, heard) = (head.descriptor(), self.of_ledger(self.ledger.hosts()).await?);
         let reports =
             self.reports([&head].into_iter(), &heard, |host| descriptor.holders().any(|it| it == host)).await;

@@ -9,7 +9,7 @@ use keelbox_enclave::admin::{Change, Order, Outcome};
 use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
-use crate::{Admin, Code, amend::overtaken};
+use crate::{Admin, Code, Named, amend::overtaken};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Listed {
@@ -28,26 +28,32 @@ pub struct Issued {
 
 impl Admin {
     /// Ends every connection and program of the tenant, and turns new ones away. Its data and secrets stay.
-    pub async fn suspend_tenant(&self, name: &TenantName) -> Result<()> {
-        self.set_suspended(name, true).await
+    pub async fn suspend_tenant(&self, tenant: impl Into<Named>) -> Result<()> {
+        self.set_suspended(tenant.into(), true).await
     }
 
-    pub async fn resume_tenant(&self, name: &TenantName) -> Result<()> {
-        self.set_suspended(name, false).await
+    pub async fn resume_tenant(&self, tenant: impl Into<Named>) -> Result<()> {
+        self.set_suspended(tenant.into(), false).await
     }
 
     /// Oldest first. The tenant's own secret is not among them.
-    pub async fn list_credentials(&self, name: &TenantName) -> Result<Vec<Listed>> {
-        let head = self.head(name).await?;
+    pub async fn list_credentials(&self, tenant: impl Into<Named>) -> Result<Vec<Listed>> {
+        let head = self.head(tenant).await?;
         let credentials = head.descriptor().grants.credentials.iter();
         Ok(credentials.map(|it| Listed { label: it.label.clone(), read_only: it.is_read_only }).collect())
     }
 
-    pub async fn add_credential(&self, name: &TenantName, label: &Label, read_only: bool) -> Result<Issued> {
+    pub async fn add_credential(
+        &self,
+        tenant: impl Into<Named>,
+        label: &Label,
+        read_only: bool,
+    ) -> Result<Issued> {
         self.require(Power::Operate)?;
+        let head = self.head(tenant).await?;
+        let name = &head.descriptor().name.clone();
         let exists =
             || Code::AlreadyExists.saying(format!("{name} already has a credential labelled {label}"));
-        let head = self.head(name).await?;
         ensure!(head.descriptor().grants.credential(label).is_none(), exists());
         let secret = Secret::generate(&self.machine);
         let change =
@@ -61,7 +67,7 @@ impl Admin {
         let head = self.amend(head, change).await?.after;
         if head.descriptor().grants.credential(label).is_none() {
             require_room(&head)?;
-            bail!(overtaken(name));
+            bail!(overtaken(&head));
         }
         let deadline = self.deadline();
         loop {
@@ -79,9 +85,10 @@ impl Admin {
 
     /// Ends that credential's connections and programs, and no others. It fails if there is none, since a mistyped label
     /// must not pass for a revocation.
-    pub async fn revoke_credential(&self, name: &TenantName, label: &Label) -> Result<()> {
+    pub async fn revoke_credential(&self, tenant: impl Into<Named>, label: &Label) -> Result<()> {
         self.require(Power::Operate)?;
-        let step = self.amend(self.head(name).await?, Change::RevokeCredential(label.clone())).await?;
+        let step = self.amend(self.head(tenant).await?, Change::RevokeCredential(label.clone())).await?;
+        let name = &step.before.descriptor().name;
         ensure!(
             step.before.descriptor().grants.credential(label).is_some(),
             Code::NoSuchCredential.saying(format!("{name} has no credential labelled {label}"))
@@ -89,11 +96,11 @@ impl Admin {
         Ok(())
     }
 
-    async fn set_suspended(&self, name: &TenantName, wanted: bool) -> Result<()> {
+    async fn set_suspended(&self, tenant: Named, wanted: bool) -> Result<()> {
         self.require(Power::Provision)?;
         let change = if wanted { Change::Suspend } else { Change::Resume };
-        let step = self.amend(self.head(name).await?, change).await?;
-        ensure!(step.after.descriptor().grants.is_suspended() == wanted, overtaken(name));
+        let step = self.amend(self.head(tenant).await?, change).await?;
+        ensure!(step.after.descriptor().grants.is_suspended() == wanted, overtaken(&step.after));
         Ok(())
     }
 }

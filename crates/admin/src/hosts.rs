@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
-use keelbox_chain::{Head, HostName, TenantName};
+use keelbox_chain::{Head, HostName};
 use keelbox_enclave::{Error, admin::Order};
 use keelbox_ledger_client::{DrainTurn, HostBook, HostInfo};
 use keelbox_machine::level::Level;
@@ -12,7 +12,7 @@ use keelbox_seal::{MoveOrder, Power};
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
-use crate::{Admin, Code, Failure, Place, QUESTION, RETRY, amend::name_reused, caller, gave_up};
+use crate::{Admin, Code, Failure, Named, Place, QUESTION, RETRY, caller, gave_up};
 
 /// A move copies a whole region, so its progress is watched, and the order itself has no deadline to speak of.
 const MOVE: Duration = Duration::from_secs(24 * 3600);
@@ -43,15 +43,15 @@ impl Remaining {
 
 impl Admin {
     /// Makes `host` the tenant's owner. The tenant is served while its region is copied.
-    pub async fn move_tenant(&self, name: &TenantName, host: &HostName) -> Result<()> {
+    pub async fn move_tenant(&self, tenant: impl Into<Named>, host: &HostName) -> Result<()> {
         self.require(Power::Operate)?;
-        let head = self.head(name).await?;
+        let head = self.head(tenant).await?;
+        let name = &head.descriptor().name;
         let setback = Mutex::new(format!("{host} is taking none of the tenant's bytes"));
         let ask = async {
             loop {
                 let place = self.open_place_of(host).await?;
-                let newest = self.head(name).await?;
-                ensure!(newest.tenant() == head.tenant(), name_reused(name));
+                let newest = self.head(&head).await?;
                 caller::require_present()?;
                 if let Err(failure) = self.lend_for_own_copy(&place, &newest).await {
                     *setback.lock() = failure.to_string();
@@ -75,7 +75,7 @@ impl Admin {
         tokio::select! {
             biased;
             moved = ask => moved,
-            gone = self.watch_head(name) => gone,
+            gone = self.watch_head(&head) => gone,
             stalled = self.until_copying_stalls(&head, host) => stalled.and(Err(gave_up(setback.lock()))),
         }
     }
@@ -93,10 +93,10 @@ impl Admin {
     }
 
     /// Fails when the tenant or the ledger is gone, and else never returns.
-    async fn watch_head(&self, name: &TenantName) -> Result<()> {
+    async fn watch_head(&self, head: &Head) -> Result<()> {
         loop {
             sleep(QUESTION).await;
-            self.head(name).await?;
+            self.head(head).await?;
         }
     }
 

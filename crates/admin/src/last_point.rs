@@ -23,20 +23,25 @@ pub enum Unarchived {
     GiveUp,
 }
 
+pub(crate) fn archives_in(reply: ArchiveReply) -> Vec<ArchiveId> {
+    if let ArchiveReply::Archivers(archives) = reply { archives } else { Vec::new() }
+}
+
 /// One deletion's wait, over all its tries.
 pub(crate) struct Vigil<'a> {
     admin: &'a Admin,
     links: BTreeMap<Place, ArchiveLink>,
+    /// The archives that the owner has heard of, once it has been asked.
+    of_hosts: Option<Vec<ArchiveId>>,
     /// What the archives were last asked to have, if there were any.
     awaited: Option<Mark>,
 }
 
-const NOT_STORED: &str = "a running archiver has not stored its last writes: see that one's log";
 const NOT_SERVED: &str = "no host serves it, and the archive may lack its last writes: start its hosts";
 
 impl<'a> Vigil<'a> {
     pub fn new(admin: &'a Admin) -> Self {
-        Self { admin, links: BTreeMap::new(), awaited: None }
+        Self { admin, links: BTreeMap::new(), of_hosts: None, awaited: None }
     }
 
     /// What to order once the wait is over. The hold may have lapsed by the time that it arrives.
@@ -71,25 +76,27 @@ impl<'a> Vigil<'a> {
 
     /// The archives that must have the tenant, and what to say if one does not.
     async fn archives(&mut self, head: &Head) -> Result<(Vec<ArchiveId>, String)> {
-        let (admin, group) = (self.admin, [self.admin.ledger.group_of(&head.descriptor().name)]);
-        let (registers, mut archives) = (admin.archive_registers(&group).await?, Vec::new());
-        // A ledger that has lost its disks knows no archive until that one's next round.
-        if registers.merged == ArchiveRegister::default() {
-            for reply in self.ask_near(head, &ArchiveRequest::Archivers, false).await {
-                if let ArchiveReply::Archivers(more) = reply {
-                    archives.extend(more);
-                }
-            }
-            return Ok((archives, NOT_STORED.into()));
-        }
+        let registers =
+            self.admin.archive_registers(&[self.admin.ledger.group_of(&head.descriptor().name)]).await?;
         let register = &registers.merged;
-        archives.extend(register.archives.keys().filter(|id| !register.is_retired(**id)));
+        // A ledger that has lost its disks knows no archive until that one's next round. The hosts remember them.
+        if self.of_hosts.is_none() || *register == ArchiveRegister::default() {
+            let replies = self.ask_near(head, &ArchiveRequest::Archivers, false).await;
+            self.of_hosts = Some(replies.into_iter().flat_map(archives_in).collect());
+        }
+        let mut forgotten = self.of_hosts.clone().unwrap_or_default();
+        forgotten.retain(|id| register.descent_of(*id).is_none());
+        let mut listed = Vec::from_iter((!register.archives.is_empty()).then(|| registers.listed()));
+        listed.extend(
+            forgotten.iter().map(|id| format!("{} (which only the hosts remember)", hex::encode(id))),
+        );
         let unstored = format!(
             "an archive has not stored its last writes. The fleet has {}. For each, run an archiver, or add --archive URL, \
              or end it for good with `keelbox archive retire ID`",
-            registers.listed()
+            listed.join(", ")
         );
-        Ok((archives, if register.archives.is_empty() { NOT_STORED.into() } else { unstored }))
+        let registered = register.archives.keys().filter(|id| !register.is_retired(**id));
+        Ok((registered.copied().chain(forgotten).collect(), unstored))
     }
 
     async fn obstacle(&mut self, head: &Head) -> Result<Option<String>> {

@@ -23,6 +23,7 @@ mod keys;
 mod last_point;
 pub mod ledger;
 pub mod leftovers;
+mod named;
 mod recover;
 mod rekey;
 mod restore;
@@ -44,7 +45,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 pub use archiving::{
     ArchiveLink,
     register::{ArchiveStatus, Registers},
@@ -66,6 +67,7 @@ use keelbox_machine::Machine;
 use keelbox_seal::{Edition, Identity, LedgerLayout, Peer, Role};
 use keelbox_wire::{Node, rpc};
 pub use last_point::Unarchived;
+pub use named::Named;
 use parking_lot::Mutex;
 pub use recover::{Contents, Supply};
 pub use restore::Restored;
@@ -275,22 +277,6 @@ impl Admin {
         Ok(head)
     }
 
-    /// The newest head of a name that must have one, which may be a tombstone. It does not deny a tenant that the ledger has lost.
-    pub async fn last_head(&self, name: &TenantName) -> Result<Head> {
-        let head = self.any_head(name).await?;
-        if head.as_ref().is_none_or(Head::is_deleted) {
-            Box::pin(self.require_unknown(name)).await?;
-        }
-        head.ok_or_else(|| anyhow!(Code::NoSuchTenant.saying(format!("there is no tenant named {name}"))))
-    }
-
-    /// The head of a tenant that exists.
-    pub async fn head(&self, name: &TenantName) -> Result<Head> {
-        let head = self.last_head(name).await?;
-        ensure!(!head.is_deleted(), Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted")));
-        Ok(head)
-    }
-
     /// Every head, tombstones included, in the order of their names.
     pub async fn heads(&self) -> Result<Vec<Head>> {
         let groups = (0..self.ledger.groups()).map(|group| self.heads_in(group, self.patience));
@@ -405,16 +391,17 @@ impl Admin {
     /// `progress` is told how many records have been checked.
     pub async fn audit(
         &self,
-        name: &TenantName,
+        tenant: impl Into<Named>,
         receipt: Option<Record>,
         progress: impl Fn(u64),
     ) -> Result<Findings> {
         // A reading starts with the oldest records, which are the next to expire.
-        let deadline = self.deadline();
+        let (deadline, mut head) = (self.deadline(), self.last_head(tenant).await?);
         loop {
-            match self.audit_once(name, receipt.clone(), &progress).await {
+            match self.audit_once(&head, receipt.clone(), &progress).await {
                 Err(error) if error.downcast_ref() == Some(&HistoryError::Expired) => {
-                    deadline.retry_after(error).await?
+                    deadline.retry_after(error).await?;
+                    head = self.last_head(&head).await?;
                 }
                 outcome => return outcome,
             }
@@ -423,22 +410,21 @@ impl Admin {
 
     async fn audit_once(
         &self,
-        name: &TenantName,
+        head: &Head,
         receipt: Option<Record>,
         progress: impl Fn(u64),
     ) -> Result<Findings> {
-        let head = self.last_head(name).await?;
+        let name = &head.descriptor().name;
         let (key, mut audit) = (head.descriptor().public_key, Audit::new(head.clone(), receipt)?);
-        let mut signed = pin!(self.check_signatures(self.ledger.history(&head).err_into(), key));
+        let mut signed = pin!(self.check_signatures(self.ledger.history(head).err_into(), key));
         while let Some(records) = self.of_ledger(signed.try_next()).await?? {
             audit.take(records)?;
             progress(audit.records_seen());
         }
         let members = &self.ledger.layout().groups[self.ledger.group_of(name)];
         for (member, replica) in members.iter().enumerate() {
-            let own = self.ledger.trail(&head, member).map(|page| (Some(member), page));
-            let mut trail =
-                pin!(own.chain(self.ledger.copied_trails(&head, member).map(|page| (None, page))));
+            let own = self.ledger.trail(head, member).map(|page| (Some(member), page));
+            let mut trail = pin!(own.chain(self.ledger.copied_trails(head, member).map(|page| (None, page))));
             while let Some((witness, page)) = trail.next().await {
                 let Ok(mut anchors) = page else {
                     audit.note_unread_trail(replica.clone());

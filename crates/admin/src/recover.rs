@@ -8,7 +8,7 @@ use futures::{
     future::BoxFuture,
     stream::{self, BoxStream},
 };
-use keelbox_chain::{HostName, TenantName};
+use keelbox_chain::HostName;
 use keelbox_enclave::{
     Error,
     admin::{Creation, RECOVER_SERVICE, RequestId, RestoreOrder, Source},
@@ -19,8 +19,9 @@ use keelbox_wire::Sender;
 use tokio::time::timeout;
 
 use crate::{
-    Admin, Code, Failure, Place,
+    Admin, Code, Failure, Named, Place,
     backup::{Backup, Check},
+    create::leaves_doubt,
 };
 
 /// A version, and the chunks that it needs.
@@ -59,9 +60,9 @@ impl From<Backup> for Contents<'_> {
 
 impl Admin {
     /// A version of a running tenant, with every write that was acknowledged before this call.
-    pub async fn contents(&self, name: &TenantName) -> Result<Contents<'_>> {
+    pub async fn contents(&self, tenant: impl Into<Named>) -> Result<Contents<'_>> {
         self.require(Power::Operate)?;
-        let (first, pieces) = self.start_backup(name).await?;
+        let (first, pieces) = self.start_backup(tenant.into()).await?;
         let check = Check::start(&first)?;
         let (source, bytes) = (Source::Backup(check.head.clone()), check.bytes);
         let chunks = stream::try_unfold((check, pieces), move |(mut check, mut pieces)| async move {
@@ -82,7 +83,12 @@ impl Admin {
         supply: &Supply<'_>,
     ) -> Result<()> {
         let Contents { source, bytes, chunks } = supply().await.context(Unusable)?;
-        self.see_to_key(place, source.head()).await?;
+        // The host makes nothing until it is told to commit.
+        let undoubted = |error| match leaves_doubt(&error) {
+            true => Code::Unavailable.saying(format!("{error:#}")).into(),
+            false => error,
+        };
+        self.see_to_key(place, source.head()).await.map_err(undoubted)?;
         let link = self.node.connect(&place.address, &place.peer(), RECOVER_SERVICE).await;
         let link = link.with_context(|| format!("{} does not answer", place.host))?;
         self.note_change();
@@ -100,7 +106,7 @@ impl Admin {
             None => RestoreOrder::Recover(Box::new((source, creation))),
         };
         orders.send(&order).await?;
-        timeout(self.patience, replies.recv()).map(judge).await?;
+        timeout(self.patience, replies.recv()).map(judge).await.map_err(undoubted)?;
         let wait = self.send_chunks(&mut orders, chunks, bytes).await.context(Unusable)?;
         timeout(wait, replies.recv()).map(judge).await
     }

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use keelbox_chain::{Descriptor, Fence, FenceKind, Head, HostName, Record, TenantName};
+use keelbox_chain::{Descriptor, Fence, FenceKind, Head, HostName, Record};
 use keelbox_enclave::admin::Change;
 use keelbox_machine::level::Level;
 use keelbox_seal::{Boxes, Power};
 
-use crate::{Admin, amend::overtaken};
+use crate::{Admin, Named, amend::overtaken};
 
 /// A revocation has been made by then, and does not wait longer for a group that is down.
 const LISTING: Duration = Duration::from_secs(10);
@@ -17,16 +17,16 @@ const HISTORIES_AT_ONCE: usize = 64;
 
 impl Admin {
     /// Gives the tenant a key that only its present holders have, and returns the head that has brought it.
-    pub async fn rekey(&self, name: &TenantName) -> Result<Head> {
+    pub async fn rekey(&self, tenant: impl Into<Named>) -> Result<Head> {
         self.require(Power::Operate)?;
         self.require_level(Level::TEN).await?;
-        let first = self.amend(self.head(name).await?, Change::Rekey).await?.after;
+        let first = self.amend(self.head(tenant).await?, Change::Rekey).await?.after;
         if !self.is_exposed(&first) {
             return Ok(first);
         }
         // Its owner had yet to hear of a revocation.
-        let second = self.amend(self.head(name).await?, Change::Rekey).await?.after;
-        ensure!(!self.is_exposed(&second), overtaken(name));
+        let second = self.amend(self.head(&first).await?, Change::Rekey).await?.after;
+        ensure!(!self.is_exposed(&second), overtaken(&second));
         Ok(second)
     }
 

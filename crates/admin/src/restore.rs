@@ -87,7 +87,7 @@ impl Admin {
         // Like a write, a restore is not reported while one disk could undo it.
         let deadline = Deadline { at: Instant::now() + copying, ..self.deadline() };
         loop {
-            let found = self.diagnose(name).await?;
+            let found = self.diagnose(&head).await?;
             let holders = found.holders.iter().filter(|holder| holder.role != "former").count();
             if found.status.copies >= holders.min(2) {
                 self.make_lasting(&self.head_to_restore(&of_backup).await?).await?;
@@ -122,7 +122,10 @@ impl Admin {
         host: Option<&HostName>,
         progress: impl Fn(u64) + Sync,
     ) -> Result<()> {
-        let place = self.place_of(host.unwrap_or(&head.descriptor().owner.host)).await?;
+        let place = match host {
+            Some(host) => self.open_place_of(host).await?,
+            None => self.place_of(&head.descriptor().owner.host).await?,
+        };
         let link = self.node.connect(&place.address, &place.peer(), RESTORE_SERVICE).await;
         let link = link.with_context(|| {
             Code::Unavailable.saying(format!("{} does not answer; name another host with --on", place.host))

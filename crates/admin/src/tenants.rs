@@ -11,7 +11,7 @@ use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
 use crate::{
-    Admin, Code, Failure, PAGE_HEADS, Place, QUESTION,
+    Admin, Code, Failure, Named, PAGE_HEADS, Place, QUESTION,
     amend::overtaken,
     last_point::{Unarchived, Vigil},
 };
@@ -63,39 +63,53 @@ impl Admin {
     }
 
     /// Replaces the tenant's secret, which closes the connections that were made with the old one.
-    pub async fn rotate_secret(&self, name: &TenantName) -> Result<Credentials> {
+    pub async fn rotate_secret(&self, tenant: impl Into<Named>) -> Result<Credentials> {
         self.require(Power::Operate)?;
-        let step = self.amend(self.head(name).await?, Change::NewSecret).await?;
+        let step = self.amend(self.head(tenant).await?, Change::NewSecret).await?;
         Ok(self.credentials(&[step.after]).await?.remove(0))
     }
 
     /// It fences even if the quota is already so, since that voids any earlier order that is still on its way.
-    pub async fn set_quota(&self, name: &TenantName, bytes: u64) -> Result<()> {
+    pub async fn set_quota(&self, tenant: impl Into<Named>, bytes: u64) -> Result<()> {
         self.require(Power::Provision)?;
-        let step = self.amend(self.head(name).await?, Change::Quota { bytes }).await?;
-        ensure!(step.after.descriptor().quota_bytes == bytes, overtaken(name));
+        let step = self.amend(self.head(tenant).await?, Change::Quota { bytes }).await?;
+        ensure!(step.after.descriptor().quota_bytes == bytes, overtaken(&step.after));
         Ok(())
     }
 
     /// Returns all the tenant's limits, as the change has left them.
-    pub async fn set_limits(&self, name: &TenantName, change: LimitsChange) -> Result<TenantLimits> {
+    pub async fn set_limits(&self, tenant: impl Into<Named>, change: LimitsChange) -> Result<TenantLimits> {
         self.require(Power::Provision)?;
         self.require_level(Level::TEN).await?;
-        let step = self.amend(self.head(name).await?, Change::Limits(change)).await?;
+        let step = self.amend(self.head(tenant).await?, Change::Limits(change)).await?;
         let limits = step.after.descriptor().grants.limits;
-        ensure!(change.applied_to(limits) == limits, overtaken(name));
+        ensure!(change.applied_to(limits) == limits, overtaken(&step.after));
         Ok(limits)
+    }
+
+    /// The head of the tenant that a deletion means, or `None` if that is deleted, and its name reused.
+    ///
+    /// A deletion frees its name even if it fails, so its repeat must not take the name's next tenant for its own.
+    pub async fn head_to_delete(&self, tenant: &Named) -> Result<Option<Head>> {
+        self.require(Power::Operate)?;
+        let head = self.head_unless_succeeded(tenant).await?;
+        if let Some(head) = head.as_ref().filter(|it| tenant.id.is_none() && !it.is_deleted()) {
+            self.require_no_recent_namesake(head).await?;
+        }
+        Ok(head)
+    }
+
+    /// Deletes whichever tenant has the name. It is for tests, and is not safe to repeat.
+    #[doc(hidden)]
+    pub async fn delete(&self, name: &TenantName) -> Result<Vec<HostName>> {
+        self.delete_with(self.last_head(name).await?, Unarchived::Await).await
     }
 
     /// Publishes the tombstone, and tells each holder to remove its copy. Returns the holders that could not
     /// be told, which remove theirs when they are back.
-    pub async fn delete(&self, name: &TenantName) -> Result<Vec<HostName>> {
-        self.delete_with(name, Unarchived::Await).await
-    }
-
-    pub async fn delete_with(&self, name: &TenantName, unarchived: Unarchived) -> Result<Vec<HostName>> {
+    pub async fn delete_with(&self, head: Head, unarchived: Unarchived) -> Result<Vec<HostName>> {
         self.require(Power::Operate)?;
-        let head = self.last_head(name).await?;
+        let name = &head.descriptor().name.clone();
         if head.is_deleted() {
             // No fence follows a tombstone, so a bar voids any creation that is still on its way.
             self.of_ledger(self.ledger.bar(self.ledger.group_of(name), head.tenant(), head.generation()))

@@ -32,7 +32,8 @@ fields! {
     Host { host: HostName };
     Node { node: HostName };
     Filter { host: Option<HostName>, after: Option<TenantName>, limit: Option<PageSize> };
-    New { name: TenantName, quota_bytes: Option<Size>, host: Option<HostName> } takes_key = true;
+    New { name: TenantName, quota_bytes: Option<Size>, host: Option<HostName> };
+    Cloning { name: TenantName, quota_bytes: Option<Size>, host: Option<HostName>, id: Option<TenantId> } takes_key = true;
     Whose { tenant: Option<TenantName> };
     Namesake { id: Option<TenantId> };
     Recovery {
@@ -46,10 +47,11 @@ fields! {
         traffic_bytes_per_second: Option<Limit>,
         connections: Option<Limit>,
     } takes_key = true;
-    Deletion { skip_archive: Option<bool> };
-    Quota { quota_bytes: Size };
-    Audit { receipt: Option<Record> };
-    NewCredential { label: Label, read_only: Option<bool> };
+    Deletion { skip_archive: Option<bool>, id: Option<TenantId> };
+    Quota { quota_bytes: Size, id: Option<TenantId> };
+    Move { host: HostName, id: Option<TenantId> };
+    Audit { receipt: Option<Record>, id: Option<TenantId> };
+    NewCredential { label: Label, read_only: Option<bool>, id: Option<TenantId> };
     Credential { tenant: TenantName, label: Label };
     NewAdmin { label: Label, role: LesserRole };
     Labelled { label: Label };
@@ -108,6 +110,7 @@ pub struct Limits {
     pub traffic_bytes_per_second: Option<Option<NonZeroU64>>,
     #[serde(deserialize_with = "given")]
     pub connections: Option<Option<NonZeroU64>>,
+    pub id: Option<TenantId>,
 }
 
 impl Fields for Limits {}

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, anyhow, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use keelbox_admin::{Admin, ArchiveLink, Place};
-use keelbox_chain::{Extent, HostName, TenantName};
+use keelbox_chain::{Extent, HostName, RunId, TenantName};
 use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, Cursor, Listed, Mark, Reached};
 use keelbox_machine::Machine;
 use keelbox_region::Chunk;
@@ -37,20 +37,24 @@ pub(crate) struct Host {
 }
 
 impl Fleet {
-    /// Learns what has changed among the tenants that are `ours`, and gives the failures of hosts that did not say.
+    pub fn places(&self) -> Vec<Place> {
+        self.0.keys().cloned().collect()
+    }
+
+    /// Learns from the `heard` hosts what has changed among the tenants that are `ours`, and gives the failures of hosts that did not say.
     pub async fn survey(
         &mut self,
         admin: &Admin,
+        heard: Vec<Place>,
         ours: impl Fn(&TenantName) -> bool,
-    ) -> Result<Vec<anyhow::Error>> {
-        let heard = admin.hosts_heard_anywhere(self.0.keys().cloned().collect()).await?;
+    ) -> Vec<anyhow::Error> {
         let mut before = std::mem::take(&mut self.0);
         for place in heard {
             let host = before.remove(&place).unwrap_or_else(|| Host::new(admin, &place));
             self.0.insert(place, host);
         }
         let surveys = join_all(self.0.values_mut().map(|host| host.survey(&ours))).await;
-        Ok(surveys.into_iter().filter_map(Result::err).collect())
+        surveys.into_iter().filter_map(Result::err).collect()
     }
 
     /// Each tenant that is served, with its mark and its host. Of two hosts, one has yet to learn that it is fenced.
@@ -63,8 +67,9 @@ impl Fleet {
         served
     }
 
-    pub fn answered(&self) -> BTreeSet<&HostName> {
-        self.0.values().filter(|host| host.cursor.is_some()).map(|host| &host.place.host).collect()
+    /// The process of each host that has answered.
+    pub fn runs(&self) -> BTreeMap<HostName, RunId> {
+        self.0.values().filter_map(|host| Some((host.place.host.clone(), host.cursor?.run))).collect()
     }
 
     /// The tenants that some host takes for its own, and does not serve.
@@ -80,7 +85,7 @@ impl Fleet {
     /// The tenants of the hosts on file that answer, though the last survey missed them. A ledger that has just started
     /// has heard no host yet.
     pub async fn of_missed_hosts(&self, admin: &Admin) -> BTreeSet<Key> {
-        let answered = self.answered();
+        let answered = self.runs();
         let ask = async |place: &Place| {
             let mut host = Host::new(admin, place);
             host.survey(|_| true).await.ok()?;
@@ -89,7 +94,7 @@ impl Fleet {
             keys.extend(alone.served().into_keys());
             Some(keys)
         };
-        let missed = admin.hosts_on_file().filter(|place| !answered.contains(&place.host));
+        let missed = admin.hosts_on_file().filter(|place| !answered.contains_key(&place.host));
         join_all(missed.map(ask)).await.into_iter().flatten().flatten().collect()
     }
 

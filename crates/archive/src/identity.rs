@@ -1,7 +1,7 @@
 //! Who an archive is to its fleet, and what the ledger says of it.
 
 use anyhow::{Result, bail};
-use keelbox_admin::{Admin, Code};
+use keelbox_admin::{Admin, Code, Registers};
 use keelbox_ledger_client::{ArchiveId, ArchiveIdentity, ArchiveRegister, ArchiveStanding};
 use keelbox_machine::Machine;
 
@@ -11,14 +11,31 @@ use crate::{Archive, Fault, Shard, format, root::ROOT};
 #[derive(Default)]
 pub struct Reported {
     register: ArchiveRegister,
+    /// These groups did not answer, and may have heard of later rounds.
+    pub silent: Vec<usize>,
 }
 
 impl Archive {
     /// To be asked before the shards are read. It waits for the `needed` groups of the ledger.
     pub async fn reported_to(&self, admin: &Admin, needed: &[usize]) -> Result<Reported> {
-        let mut register = admin.archive_registers(needed).await?.merged;
+        let Registers { merged: mut register, silent, .. } = admin.archive_registers(needed).await?;
         self.add_page_of_book(admin, &mut register).await?;
-        Ok(Reported { register })
+        Ok(Reported { register, silent })
+    }
+
+    /// For an archive with a tenant whose chain the ledger lacks. Whether this fleet was rebuilt under the id of a lost one.
+    pub async fn shows_a_reused_ledger(&self, admin: &Admin, reported: &Reported) -> Result<bool> {
+        let ledger = admin.ledger_id();
+        if !self.has_met_ledger(ledger).await? {
+            return Ok(false);
+        }
+        // The tenant may be from before this id, and the fleet's own archivers may have noted that.
+        let is_own = !ledger.is_first()
+            && match self.founder_of(ledger).await? {
+                Some((name, tenant)) => admin.has_chain(&name, tenant).await?,
+                None => reported.can_judge(self),
+            };
+        Ok(!is_own && !admin.has_been_forced().await)
     }
 
     /// The same archive with a new id. Writers that do this at once all take the same.

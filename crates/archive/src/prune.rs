@@ -302,6 +302,8 @@ impl Archive {
         let (mut pruning, mut budget, mut waits) = (None, u64::MAX, 0);
         let (replaced, size) = (shard.manifest.path(), shard.packs.size().await?);
         while listed(&shard).is_some() || !shard.manifest.tainted.is_empty() {
+            // These commits must not pass for any that the ledger has heard of.
+            shard.known = shard.manifest.ancestry.is_empty().then(|| shard.manifest.counter());
             let step = async {
                 if let Some(tenant) = listed(&shard) {
                     unlist(&mut shard, tenant, &mut forgotten).await?;

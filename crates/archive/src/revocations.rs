@@ -9,9 +9,12 @@ use futures::{StreamExt, stream};
 use keelbox_chain::Digest;
 use keelbox_seal::{Decree, LedgerId, Revocation};
 use object_store::path::Path;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Archive, Fault, REQUESTS_AT_ONCE, format};
+use crate::{
+    Archive, Fault, REQUESTS_AT_ONCE,
+    format::{self, Key},
+};
 
 trait Order: Serialize + DeserializeOwned {
     const FOLDER: &str;
@@ -47,6 +50,18 @@ impl Order for LedgerId {
     }
 }
 
+/// The first tenant that was archived under a ledger's id. A fleet that has the id, and not that chain, is another fleet.
+#[derive(Serialize, Deserialize)]
+struct Founder(LedgerId, Key);
+
+impl Order for Founder {
+    const FOLDER: &str = "founders";
+
+    fn name(&self) -> Digest {
+        self.0.name()
+    }
+}
+
 /// In any order. Their signatures are not checked.
 pub struct Orders {
     pub decrees: Vec<Decree>,
@@ -68,8 +83,18 @@ impl Archive {
     }
 
     /// An authority's first ledger needs no note, since every other has come after it.
-    pub(crate) async fn note_ledger(&self, ledger: LedgerId) -> Result<(), Fault> {
-        self.add_all(Some(ledger).filter(|it| !it.is_first()).as_slice(), false).await
+    pub(crate) async fn note_ledger(&self, ledger: LedgerId, tenant: &Key) -> Result<(), Fault> {
+        if ledger.is_first() {
+            return Ok(());
+        }
+        self.add_all(&[Founder(ledger, tenant.clone())], false).await?;
+        self.add_all(&[ledger], false).await
+    }
+
+    /// A tenant of the first fleet that had this ledger's id, if the archive has noted one.
+    pub(crate) async fn founder_of(&self, ledger: LedgerId) -> Result<Option<Key>, Fault> {
+        let founders = self.read_all::<Founder>(&mut Vec::new()).await?;
+        Ok(founders.into_iter().find(|it| it.0 == ledger).map(|it| it.1))
     }
 
     /// Whether some fleet with this ledger's id may have been archived here.

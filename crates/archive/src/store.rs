@@ -61,13 +61,21 @@ impl Archive {
 
     /// False if there is such an object already.
     pub(crate) async fn put_new(&self, path: &Path, bytes: Bytes) -> Result<bool, Fault> {
-        self.put_as(PutMode::Create, path, bytes.into()).await
+        let is_new = self.put_as(PutMode::Create, path, bytes.into()).await?;
+        // A conflict may be with a request that has failed since, or with an object that has been deleted.
+        if is_new || self.size_of(path).await?.is_some() { Ok(is_new) } else { Err(Fault::Overtaken) }
     }
 
     pub(crate) async fn put(&self, path: &Path, payload: PutPayload) -> Result<(), Fault> {
-        self.put_as(PutMode::Overwrite, path, payload).await.map(drop)
+        match self.put_as(PutMode::Overwrite, path, payload).await? {
+            true => Ok(()),
+            false => Err(Fault::Store(format!(
+                "the store was busy with {path}, and has not written it; try again"
+            ))),
+        }
     }
 
+    /// False if the store answers with any conflict, which the library calls `AlreadyExists`.
     async fn put_as(&self, mode: PutMode, path: &Path, payload: PutPayload) -> Result<bool, Fault> {
         let bytes = payload.content_length() as u64;
         let outcome = self.patiently(bytes, self.store.put_opts(path, payload, mode.into())).await?;

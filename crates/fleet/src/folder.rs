@@ -202,7 +202,13 @@ impl FleetFolder {
 
     /// For a fleet that has only the keys of an earlier one. Its ledger gets an id of its own, and is to be as `plan` has it.
     pub fn start_another_ledger(&self, plan: &Plan) -> Result<()> {
-        let Some(Root { mut authority, applied, .. }) = self.root()? else { return Ok(()) };
+        let Some(Root { mut authority, applied, .. }) = self.root()? else {
+            bail!(
+                "{} is missing, and new keys could open nothing of the lost fleet. Put a copy of that fleet's authority.toml \
+                 there, or for a fleet that is all new, leave out --new-ledger",
+                self.root_file().display()
+            );
+        };
         if self.0.join("nodes").exists() || self.admin_config().exists() {
             let was_cut_short = !applied && !authority.ledger.is_first();
             ensure!(

@@ -102,7 +102,9 @@ pub fn run(args: Args) -> Result<()> {
 Clients trust {out}/ca.pem. Keep {out}/authority.toml offline, and {out}/spares beside admin.toml."
         );
         if !is_new {
-            say!("That authority.toml now has the new ledger's id, so back it up in place of the old one.");
+            say!(
+                "That authority.toml now has the new ledger's id. Unless this is a drill, back it up too, and keep the old one."
+            );
         }
     } else if has_only_keys {
         say!(

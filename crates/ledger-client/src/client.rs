@@ -52,7 +52,7 @@ impl Client {
     /// Starts dialling the first group. Needs a tokio runtime.
     pub fn start(machine: Machine, node: Node, layout: LedgerLayout, config: ClientConfig) -> Self {
         let directory = Arc::new(Directory::new(node, &layout));
-        let inquirer = Inquirer::new(machine.clone(), directory.clone());
+        let inquirer = Inquirer::new(machine.clone(), directory.clone(), config.presence.is_none());
         let (thaw, revoked, revocations) = Default::default();
         let landmarks = layout.groups.iter().map(|_| Mutex::default()).collect();
         let around = Arc::new(Surroundings {

@@ -23,6 +23,8 @@ use crate::{
 };
 
 pub(crate) const STATUS_DEADLINE: Duration = Duration::from_secs(1);
+/// For a command's first question of a replica. TCP, TLS and the greeting come before it, and an operator may be far away.
+const FIRST_STATUS_DEADLINE: Duration = Duration::from_secs(3);
 /// The first and the longest wait for one replica's reading of its history.
 const HISTORY_DEADLINES: Backoff = Backoff::new(Duration::from_secs(1), LONGEST_DEADLINE);
 const LONGEST_DEADLINE: Duration = Duration::from_secs(60);
@@ -47,20 +49,29 @@ pub(crate) struct Inquirer {
     caller: Caller<Inquiry, Finding>,
     /// The member that answered last, so that a dead one is waited for only once.
     favourite: parking_lot::Mutex<usize>,
+    /// Only for a command. When each replica was first asked about itself.
+    first_asked: Option<parking_lot::Mutex<BTreeMap<(usize, usize), Instant>>>,
 }
 
 impl Inquirer {
-    pub fn new(machine: Machine, directory: Arc<Directory>) -> Self {
+    pub fn new(machine: Machine, directory: Arc<Directory>, is_command: bool) -> Self {
+        let first_asked = is_command.then(Default::default);
         // The first member of a group is its usual leader, which has the least time to spare.
-        Self { machine, directory, caller: Caller::new(INQUIRY_SERVICE), favourite: 1.into() }
+        Self { machine, directory, caller: Caller::new(INQUIRY_SERVICE), favourite: 1.into(), first_asked }
     }
 
     pub async fn ask(
         &self,
         replica: (usize, usize),
         inquiry: Inquiry,
-        deadline: Duration,
+        mut deadline: Duration,
     ) -> Option<Finding> {
+        if let (Some(first_asked), Inquiry::Status | Inquiry::Addresses { .. }) =
+            (&self.first_asked, &inquiry)
+        {
+            let since = first_asked.lock().entry(replica).or_insert_with(Instant::now).elapsed();
+            deadline = deadline.max(FIRST_STATUS_DEADLINE.saturating_sub(since));
+        }
         self.caller.call(&self.directory, replica, inquiry, deadline).await.ok()
     }
 

@@ -162,7 +162,10 @@ pub async fn delete(episode: &mut Episode<'_>) -> Result<()> {
     let Some(second) = create().await else { return Ok(()) };
     expect_everywhere(stage, login, &PROBE, "WRONGPASS", "once the name is reused").await;
     expect_everywhere(stage, (&name, &second.secret), &PROBE, "(nil)", "once the name is reused").await;
-    stage.recorder.require(Promise::Interface, stage.operator.run(&delete).await);
+    let id = stage.operator.head(&name).await?.tenant().to_string();
+    stage
+        .recorder
+        .require(Promise::Interface, stage.operator.run(&[&delete[..], &["--id", &id]].concat()).await);
     Ok(())
 }
 

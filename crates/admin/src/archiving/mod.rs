@@ -2,21 +2,25 @@
 
 pub(crate) mod register;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures::future::join_all;
-use keelbox_chain::{Head, TenantId, TenantName};
+use keelbox_chain::{Head, HostName, TenantId, TenantName};
 use keelbox_enclave::{
     Error,
     admin::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest},
 };
 use keelbox_ledger_client::{ArchiveBook, protocol::FIRST_GROUP};
+use keelbox_machine::level::Level;
 use keelbox_seal::Revocation;
 use keelbox_wire::rpc;
 use tokio::time::timeout;
 
-use crate::{Admin, Place, QUESTION};
+use crate::{Admin, Place, QUESTION, Registers};
 
 pub type ArchiveLink = rpc::Client<ArchiveRequest, Result<ArchiveReply, Error>>;
 
@@ -60,6 +64,15 @@ impl Admin {
         self.known.iter().filter(|place| !self.is_revoked(&place.host))
     }
 
+    /// The hosts that may own a tenant, as far as an archiver can tell. No tenant is made while the first group is down.
+    pub async fn hosts_to_hear(&self, registers: &Registers) -> Result<BTreeSet<HostName>> {
+        let listed = match registers.silent.contains(&FIRST_GROUP) {
+            true => Vec::new(),
+            false => self.of_ledger_within(2 * QUESTION, self.ledger.hosts()).await?,
+        };
+        Ok(self.expected_hosts([].into_iter(), &listed, &Default::default()).into_iter().cloned().collect())
+    }
+
     /// What level 8 left of each archive.
     pub async fn archive_book(&self) -> Result<ArchiveBook> {
         self.of_ledger(self.ledger.archive_book(FIRST_GROUP)).await
@@ -67,6 +80,21 @@ impl Admin {
 
     pub fn archive_link(&self, place: &Place) -> ArchiveLink {
         rpc::Client::new(&self.node, &place.address, &place.peer(), ARCHIVE_SERVICE)
+    }
+
+    /// The certificate of the fleet's authority.
+    pub fn authority(&self) -> &[u8] {
+        &self.identity.ca
+    }
+
+    /// Whether the ledger is known to have lost records.
+    pub async fn has_been_forced(&self) -> bool {
+        self.ledger.status().await.iter().any(|group| !crate::ledger::forcings(group).is_empty())
+    }
+
+    /// By the ledger's last answer.
+    pub fn allows(&self, level: Level) -> bool {
+        self.machine.levels.allow(level)
     }
 
     /// For how long an operation may make no headway.
@@ -98,10 +126,10 @@ impl Admin {
         times.max().unwrap_or_default().as_millis()
     }
 
-    /// As [`heads`](Self::heads), in any order, with only a page in memory.
-    pub async fn visit_heads(&self, mut visit: impl FnMut(Head)) -> Result<()> {
+    /// As [`heads`](Self::heads), in any order, with only a page in memory. Each page gets at most `patience`.
+    pub async fn visit_heads_within(&self, patience: Duration, mut visit: impl FnMut(Head)) -> Result<()> {
         for group in 0..self.ledger.groups() {
-            self.visit_heads_in(group, self.patience, &mut visit).await?;
+            self.visit_heads_in(group, patience.min(self.patience), &mut visit).await?;
         }
         Ok(())
     }

@@ -3,13 +3,18 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
-use keelbox_ledger_client::{ArchiveId, ArchiveRegister, MAX_ARCHIVES, RegisterNote};
+use futures::{
+    FutureExt, StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
+use keelbox_enclave::admin::ArchiveRequest;
+use keelbox_ledger_client::{ArchiveId, ArchiveRegister, Descent, MAX_ARCHIVES, RegisterNote};
 use keelbox_seal::Power;
 use serde::Serialize;
 use tokio::time::sleep;
 
-use crate::{Admin, Code, QUESTION};
+use crate::{Admin, Code, Place, QUESTION, last_point::archives_in};
 
 /// What the groups that answered have registered.
 #[derive(Default)]
@@ -85,13 +90,23 @@ impl Admin {
         self.require(Power::Operate)?;
         let groups = self.ledger_groups();
         let registers = self.archive_registers(&groups).await?;
-        let descent = registers.merged.descent_of(archive).with_context(|| {
+        let mut descent = registers.merged.descent_of(archive);
+        if descent.is_none() && self.do_hosts_remember(archive).await? {
+            descent = Some(Descent { family: archive, since: None });
+        }
+        let descent = descent.with_context(|| {
             Code::Usage.saying(format!("no archive has that id; the fleet has {}", registers.listed()))
         })?;
         self.note_change();
         let retire = |group| self.ledger.note_in_register(group, archive, RegisterNote::Retire(descent));
         self.of_ledger(try_join_all(groups.into_iter().map(retire))).await??;
         Ok(())
+    }
+
+    async fn do_hosts_remember(&self, archive: ArchiveId) -> Result<bool> {
+        let ask = |place: Place| self.archive_link(&place).call(ArchiveRequest::Archivers, QUESTION);
+        let replies = join_all(self.heard_hosts().await?.into_iter().map(ask)).await;
+        Ok(replies.into_iter().flatten().flatten().flat_map(archives_in).any(|id| id == archive))
     }
 
     /// Each registered archive, and the longest that any has gone unread, once that is overdue.

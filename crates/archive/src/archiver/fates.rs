@@ -34,8 +34,8 @@ impl Tended {
         };
         // A tombstone may be an earlier tenant's, in a ledger that has gone back. Only the later one's host can show that.
         let have_all_answered = LazyLock::new(|| {
-            let answered = shared.fleet.answered();
-            shared.admin.hosts_on_file().all(|place| answered.contains(&place.host))
+            let answered = shared.fleet.runs();
+            shared.admin.hosts_on_file().all(|place| answered.contains_key(&place.host))
         });
         // A lost fleet's tenant is needed until the one that has its name has been deleted, or has a point of its own.
         let is_replaced = |key: &Key, by: &Head| {

@@ -1,5 +1,7 @@
 //! An archiver's rounds: ask the hosts what has changed, and then give each shard its points and some of its pruning.
 
+mod census;
+mod coverage;
 mod fates;
 mod once;
 mod registration;
@@ -12,18 +14,21 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use keelbox_admin::Admin;
-use keelbox_chain::TenantName;
+use keelbox_chain::{Head, TenantName};
 use keelbox_enclave::admin::Mark;
 use keelbox_ledger_client::ArchiveId;
 use tokio::{
     sync::watch,
-    time::{Instant, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
 pub use self::round::Round;
-use self::tended::{Shared, Tended};
+use self::{
+    census::Census,
+    tended::{Shared, Tended},
+};
 use crate::{
     Archive, deletions,
     fleet::{Fleet, QUESTION},
@@ -36,6 +41,8 @@ const ON_CALL: Duration = Duration::from_secs(3);
 pub struct Settings {
     /// The time between two points of a tenant that keeps changing.
     pub every: Duration,
+    /// The next round does come after that time, so the archive is behind if it does not.
+    pub is_regular: bool,
     pub share: Share,
 }
 
@@ -70,6 +77,7 @@ pub struct Archiver<'a> {
     archive: Archive,
     settings: Settings,
     fleet: Fleet,
+    census: Option<Census>,
     shards: BTreeMap<u32, Tended>,
     /// When it last read the stored decrees and revocations, to mend them.
     mended_at: Option<u64>,
@@ -95,6 +103,7 @@ impl<'a> Archiver<'a> {
             archive,
             settings,
             fleet: Fleet::default(),
+            census: None,
             shards,
             mended_at: None,
             awaited: BTreeSet::new(),
@@ -108,12 +117,35 @@ impl<'a> Archiver<'a> {
     /// registered first, so that the deletion waits for it.
     pub async fn on_call(admin: &'a Admin, archive: Archive, name: &TenantName) -> Result<Self> {
         let share = Share { number: archive.shard_of(name) + 1, of: archive.shards() };
-        let mut archiver =
-            Self { is_on_call: true, ..Self::new(admin, archive, Settings { every: ON_CALL, share }) };
+        let mut archiver = Self {
+            is_on_call: true,
+            ..Self::new(admin, archive, Settings { every: ON_CALL, is_regular: false, share })
+        };
         archiver.fate_patience = QUESTION;
-        let failures = archiver.round(|_, _, _| false).await?.failures;
+        let failures = archiver.round(false, |_, _, _| false).await?.failures;
         let is_registered = *archiver.id_for_hosts.borrow() == Some(archiver.archive.identity.id);
         failures.into_iter().next().filter(|_| !is_registered).map_or(Ok(archiver), Err)
+    }
+
+    /// Returns once the archive has the tenant as deleted. Until then, a recovery of the fleet would give its data to whoever
+    /// has the name next.
+    pub async fn note_deletion(&mut self, tombstone: &Head) -> Result<()> {
+        let key = (tombstone.descriptor().name.clone(), tombstone.tenant());
+        let (shard, began) = (self.archive.shard_of(&key.0), Instant::now());
+        loop {
+            let failure = self.round(false, |_, _, _| false).await?.failures.into_iter().next();
+            let Tended { shard, read_at, .. } = &self.shards[&shard];
+            if read_at.is_some() && shard.entries.get(&key).is_none_or(|it| it.deleted_at.is_some()) {
+                return Ok(());
+            } else if began.elapsed() > self.admin.patience() {
+                return Err(failure.unwrap_or_else(|| anyhow!("a host still serves it")));
+            }
+            sleep(once::RETRY).await;
+        }
+    }
+
+    fn tends(&self, name: &TenantName) -> bool {
+        self.settings.share.has(self.archive.shard_of(name))
     }
 
     /// Returns only if the archive is replaced. Dropping it at any moment harms nothing.
@@ -124,8 +156,8 @@ impl<'a> Archiver<'a> {
         let hear = |mut names: BTreeSet<Key>| {
             names.retain(|(name, _)| share.has(archive.shard_of(name)));
             tell.send_if_modified(|awaited| {
-                *awaited = names;
-                !awaited.is_empty()
+                // One more round notes a deletion that has been long on its way.
+                !std::mem::replace(awaited, names).is_empty() || !awaited.is_empty()
             });
         };
         let (admin, id) = (self.admin, self.id_for_hosts.subscribe());
@@ -153,7 +185,7 @@ impl<'a> Archiver<'a> {
             }
             let is_due = is_due && !self.is_on_call;
             let round = self
-                .round(|key, mark, entry| {
+                .round(is_due, |key, mark, entry| {
                     entry.is_some_and(|it| it.is_partial)
                         || (is_due || urgent.contains(key)) && !has(entry, mark)
                 })

@@ -19,7 +19,7 @@ use crate::{
     is_damage,
 };
 
-const RETRY: Duration = Duration::from_millis(250);
+pub(super) const RETRY: Duration = Duration::from_millis(250);
 
 impl Archiver<'_> {
     /// Returns once the archive has every write that was acknowledged before this call, and the pruning that is due is
@@ -28,18 +28,18 @@ impl Archiver<'_> {
         let (mut owed, mut total, mut headway) = (BTreeMap::new(), Round::default(), Instant::now());
         let note = |head: Head| {
             let name = &head.descriptor().name;
-            if !head.is_deleted() && self.settings.share.has(self.archive.shard_of(name)) {
+            if !head.is_deleted() && self.tends(name) {
                 owed.insert((name.clone(), head.tenant()), Mark::new(&head, head.version()));
             }
         };
-        self.admin.visit_heads(note).await?;
+        self.admin.visit_heads_within(patience, note).await?;
         let (all, mut is_first) = (owed.clone(), true);
         loop {
             // The first round takes later writes too, so that it can count as a whole one.
             let is_wanted = |key: &Key, mark, entry: Option<&_>| {
                 owed.get(key).is_some_and(|owed| !has(entry, *owed)) || is_first && !has(entry, mark)
             };
-            let mut round = self.round(is_wanted).await?;
+            let mut round = self.round(true, is_wanted).await?;
             is_first = round.has_gone_back;
             if round.has_gone_back {
                 owed = all.clone();
@@ -86,7 +86,7 @@ impl Archiver<'_> {
             self.fleet.of_missed_hosts(self.admin).await.into_iter().chain(self.fleet.served().into_keys());
         let mut unlisted = BTreeSet::from_iter(kept.filter(|key| !listed.contains_key(key)));
         unlisted.extend(self.fleet.unserved().await?);
-        unlisted.retain(|(name, _)| self.settings.share.has(self.archive.shard_of(name)));
+        unlisted.retain(|(name, _)| self.tends(name));
         let fates = fates(self.admin, Vec::from_iter(unlisted)).await?;
         let lost = fates.iter().filter(|(_, fate)| matches!(fate, Fate::Unknown(_)));
         let failure =

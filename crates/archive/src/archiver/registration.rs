@@ -6,6 +6,7 @@ use anyhow::{Result, anyhow};
 use futures::future::join_all;
 use keelbox_admin::Registers;
 use keelbox_ledger_client::{ArchiveId, RegisterNote, ShardProgress};
+use keelbox_machine::level::Level;
 use tokio::time::timeout;
 
 use super::{Archiver, Round, Tended};
@@ -18,7 +19,7 @@ pub(super) struct Unheard;
 
 impl Archiver<'_> {
     /// Goes on under the id that the archive has now.
-    pub(super) async fn follow_root(&mut self) -> Result<(), Fault> {
+    async fn follow_root(&mut self) -> Result<(), Fault> {
         match self.archive.same_root().await? {
             now if now.identity == self.archive.identity => self.archive = now,
             now => self.adopt(now),
@@ -37,6 +38,7 @@ impl Archiver<'_> {
 
     /// The result has this archive, unless the round has a failure that says why not.
     pub(super) async fn enter(&mut self, mut registers: Registers, round: &mut Round) -> Result<Registers> {
+        self.follow_root().await?;
         let (id, is_put_back) = (self.archive.identity.id, self.is_put_back());
         if is_put_back || id == ArchiveId::default() || registers.merged.is_retired(id) {
             self.adopt(self.archive.with_new_id().await?);
@@ -82,8 +84,11 @@ impl Archiver<'_> {
         };
         let shards = self.shards.iter().filter(|(_, it)| it.read_at == Some(*read.start()));
         let shards = shards.map(|(number, it)| (*number, progress(it))).collect();
-        let (id, note) =
-            (self.archive.identity.id, RegisterNote::Round { url: self.archive.shown_url(), shards });
+        let (id, url) = (self.archive.identity.id, self.archive.shown_url());
+        let note = match self.settings.is_regular && self.admin.allows(Level::TEN) {
+            true => RegisterNote::RegularRound { url, shards },
+            false => RegisterNote::Round { url, shards },
+        };
         let notes = registers.heard.keys().map(|group| self.admin.note_in_register(*group, id, note.clone()));
         let silent = registers.silent.first().map(|group| anyhow!("group {group} does not answer"));
         let outcomes = join_all(notes).await;

@@ -1,6 +1,9 @@
 //! One round: ask the hosts what has changed, give each shard its turn, and tell the ledger and the hosts.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -53,16 +56,26 @@ impl Round {
     }
 }
 
+/// What a round has heard before it reads a shard.
+pub(super) struct Heard {
+    pub registers: Registers,
+    /// The ledger's time before the hosts were asked.
+    pub at: u64,
+    /// The living tenants that no host serves, if the round has found them all.
+    pub unserved: Option<BTreeSet<Key>>,
+}
+
 impl Archiver<'_> {
     /// `is_wanted` is given each served tenant's mark, and its entry in the archive. An archiver's shards and share are those
-    /// of the archive that it opened, so this fails if that has been replaced.
+    /// of the archive that it opened, so this fails if that has been replaced. Only a round that `takes_census` can be a whole one.
     pub(super) async fn round(
         &mut self,
+        takes_census: bool,
         is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool,
     ) -> Result<Round, Fault> {
         let mut round = Round::default();
-        match self.prepare(&mut round).await {
-            Ok(registers) => self.tend_and_prune(&registers, is_wanted, &mut round).await,
+        match self.prepare(takes_census, &mut round).await {
+            Ok(heard) => self.tend_and_prune(&heard, is_wanted, &mut round).await,
             Err(error) => round.failures.push(error),
         }
         round.has_gone_back |= std::mem::take(&mut self.has_new_id);
@@ -72,13 +85,13 @@ impl Archiver<'_> {
 
     async fn tend_and_prune(
         &mut self,
-        registers: &Registers,
+        heard: &Heard,
         is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool,
         round: &mut Round,
     ) {
         // Points must not take the room that a pruning has had. But they are made even if it cannot be set aside.
         let _ = self.keep_reserve().await;
-        self.tend_shards(registers, is_wanted, round).await;
+        self.tend_shards(heard, is_wanted, round).await;
         if self.shards.values().any(|it| it.lacks_room) {
             let pruned = self.prune_in_the_reserve(round).await;
             round.failures.extend(pruned.err());
@@ -89,13 +102,27 @@ impl Archiver<'_> {
     }
 
     /// Hears the hosts and the ledger, and copies the fleet's revocations.
-    async fn prepare(&mut self, round: &mut Round) -> Result<Registers> {
+    async fn prepare(&mut self, takes_census: bool, round: &mut Round) -> Result<Heard> {
+        let hosts = self.admin.hosts_heard_anywhere(self.fleet.places());
+        let (hosts, registers) = tokio::try_join!(hosts, self.admin.archive_registers(&[]))?;
+        let (registers, now) = (self.enter(registers, round).await, self.admin.heard_time());
+        let listed = match registers.as_ref().ok().filter(|_| takes_census) {
+            Some(registers) => {
+                Some(self.list_if_due(registers, now).await.context("cannot list the tenants"))
+            }
+            None => None,
+        };
+        // The hosts are asked even if the archive cannot be read, so that their lag counts.
         let (archive, share) = (&self.archive, self.settings.share);
-        let survey = self.fleet.survey(self.admin, |name| share.has(archive.shard_of(name)));
-        let (failures, registers) = tokio::try_join!(survey, self.admin.archive_registers(&[]))?;
-        round.failures.extend(failures);
-        self.follow_root().await?;
-        let (registers, now) = (self.enter(registers, round).await?, self.admin.heard_time());
+        round
+            .failures
+            .extend(self.fleet.survey(self.admin, hosts, |it| share.has(archive.shard_of(it))).await);
+        let registers = registers?;
+        let census = async {
+            let Some(listed) = listed.transpose()? else { return Ok(None) };
+            self.take_census(listed, &registers, now).await
+        };
+        let unserved = census.await.map_err(|failure| round.failures.push(failure)).unwrap_or(None);
         let (decrees, hosts) = (self.admin.heard_roster().decrees().to_vec(), self.admin.heard_revocations());
         let mends =
             self.mended_at.is_none_or(|at| now.abs_diff(at) >= self.archive.root.retention().between_looks());
@@ -103,7 +130,7 @@ impl Archiver<'_> {
             Ok(()) if mends => self.mended_at = Some(now),
             outcome => round.failures.extend(outcome.err()),
         }
-        Ok(registers)
+        Ok(Heard { registers, at: now, unserved })
     }
 
     async fn keep_reserve(&mut self) -> Result<(), Fault> {
@@ -137,7 +164,7 @@ impl Archiver<'_> {
 
     async fn tend_shards(
         &mut self,
-        registers: &Registers,
+        heard: &Heard,
         is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool,
         round: &mut Round,
     ) {
@@ -149,7 +176,7 @@ impl Archiver<'_> {
             admin: self.admin,
             fleet: &self.fleet,
             served: &served,
-            registers,
+            heard,
             fate_patience: self.fate_patience,
             calls,
             retention: archive.root.retention(),
@@ -168,7 +195,7 @@ impl Archiver<'_> {
                 round.failures.extend(caught_up.err());
             }
             if outcome.is_ok() && tended.read_at == Some(now) {
-                tended.note_progress(shared, keys, &round);
+                tended.note_progress(shared, keys);
             }
             round.failures.extend(outcome.with_context(|| format!("shard {number}")).err());
             if tended.shard.retract_stale_damage(&mut round.failures).await {
@@ -179,7 +206,7 @@ impl Archiver<'_> {
         let rounds = stream::iter(&mut self.shards).map(tend).buffer_unordered(SHARDS_AT_ONCE);
         rounds.collect::<Vec<_>>().await.into_iter().for_each(|of_shard| round.add(of_shard));
         if !round.points.is_empty() {
-            let noted = archive.note_ledger(self.admin.ledger_id()).await;
+            let noted = archive.note_ledger(self.admin.ledger_id(), &round.points[0]).await;
             round.failures.extend(noted.context("the ledger's id").err());
         }
         // Points that will be erased count for nothing, so the hosts' alert fires.
@@ -195,7 +222,7 @@ impl Archiver<'_> {
         let overdue =
             self.admin.heard_time().saturating_add((OVERDUE.0 * every).max(OVERDUE.1).as_millis() as u64);
         // Nobody may rely on a point whose loss the ledger could not show.
-        if self.report_to_the_ledger(registers, now..=overdue, round).await && round.expiry.is_none() {
+        if self.report_to_the_ledger(&heard.registers, now..=overdue, round).await && round.expiry.is_none() {
             self.report_to_the_hosts(
                 archive.identity.id,
                 &served,

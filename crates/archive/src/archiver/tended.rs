@@ -6,13 +6,13 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
-use keelbox_admin::{Admin, Registers};
+use keelbox_admin::Admin;
 use keelbox_chain::HostName;
 use keelbox_enclave::admin::Mark;
 use keelbox_ledger_client::ArchiveStanding;
 use tokio::{sync::Semaphore, time::Instant};
 
-use super::{Round, has};
+use super::{Round, coverage::Coverage, has, round::Heard};
 use crate::{
     Archive, Fault, Retention, Shard,
     copy::Copier,
@@ -35,10 +35,9 @@ pub(super) struct Tended {
     pub put_back_at: Option<u64>,
     /// The time of the last round that read it.
     pub read_at: Option<u64>,
-    /// The time of the last round whose living tenants it has all had since.
+    /// It has every write from before this.
     pub whole_at: Option<u64>,
-    /// That of a later round, and the tenants that it has yet to have of that one's.
-    owed: Option<(u64, BTreeSet<Key>)>,
+    coverage: Coverage,
     /// Tenants that no host serves and the ledger does not know. They are asked about again a while after this time.
     pub unknown: (BTreeSet<Key>, u64),
     /// Living tenants that no host serves. Each has its owner, and whether the archive was last seen to have it as suspended.
@@ -50,7 +49,7 @@ pub(super) struct Shared<'a> {
     pub admin: &'a Admin,
     pub fleet: &'a Fleet,
     pub served: &'a BTreeMap<Key, (Mark, &'a Host)>,
-    pub registers: &'a Registers,
+    pub heard: &'a Heard,
     pub calls: Semaphore,
     pub retention: Retention,
     pub slice: Duration,
@@ -69,30 +68,25 @@ impl Tended {
             put_back_at: None,
             read_at: None,
             whole_at: None,
-            owed: None,
+            coverage: Coverage::default(),
             unknown: Default::default(),
             unserved: BTreeMap::new(),
         }
     }
 
-    /// After a turn that went well. A large copy takes several rounds, during which others change again.
-    pub fn note_progress(&mut self, shared: &Shared<'_>, keys: &[&Key], round: &Round) {
+    /// After a turn that went well.
+    pub fn note_progress(&mut self, shared: &Shared<'_>, keys: &[&Key]) {
         if self.put_back_at.is_some() {
             return;
         }
-        let is_stored = |key: &Key| {
-            round.points.binary_search(key).is_ok() || has(self.shard.entries.get(key), shared.served[key].0)
-        };
-        let lacking = keys.iter().copied().filter(|key| !is_stored(key)).chain(self.unserved.keys());
-        let now = (shared.now, BTreeSet::from_iter(lacking.cloned()));
-        let earlier = self.owed.take().map(|(at, owed)| (at, &owed & &now.1));
-        for (at, owed) in earlier.into_iter().chain([now]) {
-            if !owed.is_empty() {
-                self.owed = Some((at, owed));
-                break;
-            }
-            self.whole_at = Some(at);
+        if let Some(unserved) = &shared.heard.unserved {
+            let packs = &self.shard.packs;
+            let unserved = unserved.iter().filter(|(name, _)| packs.archive.shard_of(name) == packs.shard);
+            let changed =
+                keys.iter().filter(|key| !has(self.shard.entries.get(**key), shared.served[**key].0));
+            self.coverage.count(changed.copied().chain(unserved), shared.heard.at);
         }
+        self.whole_at = self.coverage.whole_at();
     }
 
     pub async fn catch_up(&mut self, now: u64, round: &mut Round) -> Result<()> {
@@ -117,7 +111,7 @@ impl Tended {
         round: &mut Round,
     ) -> Result<()> {
         self.catch_up(shared.now, round).await?;
-        let (register, packs) = (&shared.registers.merged, &self.shard.packs);
+        let (register, packs) = (&shared.heard.registers.merged, &self.shard.packs);
         self.shard.known = register.progress(packs.archive.identity.id, packs.shard).map(|it| it.counter);
         if self.shard.standing(register) == ArchiveStanding::PutBack {
             self.put_back_at.get_or_insert(shared.now);
@@ -157,7 +151,11 @@ impl Tended {
         let owner = |key: &Key| InGroup(shared.served[key].1, shared.admin.ledger_group_of(&key.0));
         let wanted =
             keys.iter().filter(|key| is_wanted(key, shared.served[**key].0, self.shard.entries.get(**key)));
-        let (wanted, mut draft) = (wanted.map(|key| (*key, owner(key))).collect(), self.shard.draft());
+        let (wanted, mut draft) = (Vec::from_iter(wanted.map(|key| (*key, owner(key)))), self.shard.draft());
+        for (key, _) in &wanted {
+            let is_resumed = self.shard.entries.get(*key).is_some_and(|it| it.is_partial);
+            self.coverage.note_copy(key, is_resumed, shared.heard.at);
+        }
         let copier = Copier { calls: &shared.calls, until: Instant::now() + shared.slice };
         round.failures.extend(copier.copy_all(&self.shard, &mut draft, wanted).await?);
         let whole = draft.changes.iter().filter(|(_, entry)| entry.is_some_and(|entry| !entry.is_partial));
@@ -176,6 +174,7 @@ impl Tended {
                 bytes => (round.bytes, round.points, round.has_more) = (bytes?, points, has_more),
             }
         }
+        round.points.iter().for_each(|key| self.coverage.note_point(key));
         Ok(())
     }
 

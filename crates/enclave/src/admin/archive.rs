@@ -32,7 +32,7 @@ pub enum ArchiveRequest {
     },
     /// The tenants whose deletion waits for a point in this archive.
     Awaited(ArchiveId),
-    /// The archives whose archivers have lately asked that.
+    /// The archives whose archivers have lately asked that, or have told of their points.
     Archivers,
     /// For operators. Holds the tenant's writes for a moment, and has the archivers make a point. A host that does
     /// not serve it goes by `mark`, which is that of the ledger's head.

@@ -6,9 +6,9 @@ use axum::{
     response::Response,
 };
 use futures::FutureExt;
-use keelbox_admin::{Code, NewTenant, Unarchived};
+use keelbox_admin::{Code, Named, NewTenant, Unarchived};
 use keelbox_api::{BadRequest, fields::*, token};
-use keelbox_chain::{Head, LimitsChange, TenantLimits};
+use keelbox_chain::{Head, LimitsChange, TenantId, TenantLimits};
 use keelbox_seal::{Peer, Role};
 use serde_json::json;
 
@@ -94,66 +94,76 @@ async fn create(call: Call, _: Nothing, new: SignUp) -> Result<Response> {
     created(call.admin.create_from(None, &mut Vec::new(), &NewTenant { limits, ..new }).await?)
 }
 
-async fn clone(call: Call, Tenant { tenant }: Tenant, new: New) -> Result<Response> {
-    let source = source_of_clone(&call.admin, &tenant, &new.name).await?;
-    let new = new_tenant(new, &call, Some(source));
-    let supply = || call.admin.contents(&tenant).boxed();
+async fn clone(call: Call, Tenant { tenant: source }: Tenant, asked: Cloning) -> Result<Response> {
+    let Cloning { name, quota_bytes, host, id } = asked;
+    let (head, source) = source_of_clone(&call.admin, Named { name: source, id }, &name).await?;
+    let new = new_tenant(New { name, quota_bytes, host }, &call, Some(head));
+    let supply = || call.admin.contents(&source).boxed();
     created(call.admin.create_from(Some(&supply), &mut Vec::new(), &new).await?)
 }
 
-async fn show(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Response> {
-    ok(call.admin.diagnose(&tenant).await?)
+fn named(Tenant { tenant: name }: Tenant, id: Option<TenantId>) -> Named {
+    Named { name, id }
 }
 
-async fn delete(call: Call, Tenant { tenant }: Tenant, how: Deletion) -> Result<Response> {
-    let unarchived = if how.skip_archive == Some(true) { Unarchived::GiveUp } else { Unarchived::Await };
-    ok(json!({"silent_hosts": call.admin.delete_with(&tenant, unarchived).await?}))
+async fn show(call: Call, tenant: Tenant, Namesake { id }: Namesake) -> Result<Response> {
+    ok(call.admin.diagnose(named(tenant, id)).await?)
 }
 
-async fn rotate_secret(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Response> {
-    ok(call.admin.rotate_secret(&tenant).await?)
+async fn delete(call: Call, tenant: Tenant, Deletion { skip_archive, id }: Deletion) -> Result<Response> {
+    let unarchived = if skip_archive == Some(true) { Unarchived::GiveUp } else { Unarchived::Await };
+    let silent_hosts = match call.admin.head_to_delete(&named(tenant, id)).await? {
+        Some(head) => call.admin.delete_with(head, unarchived).await?,
+        None => Vec::new(),
+    };
+    ok(json!({"silent_hosts": silent_hosts}))
 }
 
-async fn set_quota(call: Call, Tenant { tenant }: Tenant, Quota { quota_bytes }: Quota) -> Result<Response> {
-    call.admin.set_quota(&tenant, quota_bytes.0).await.map(done)
+async fn rotate_secret(call: Call, tenant: Tenant, Namesake { id }: Namesake) -> Result<Response> {
+    ok(call.admin.rotate_secret(named(tenant, id)).await?)
 }
 
-async fn set_limits(call: Call, Tenant { tenant }: Tenant, limits: Limits) -> Result<Response> {
-    let Limits { requests_per_second, traffic_bytes_per_second, connections } = limits;
+async fn set_quota(call: Call, tenant: Tenant, Quota { quota_bytes, id }: Quota) -> Result<Response> {
+    call.admin.set_quota(named(tenant, id), quota_bytes.0).await.map(done)
+}
+
+async fn set_limits(call: Call, tenant: Tenant, limits: Limits) -> Result<Response> {
+    let Limits { requests_per_second, traffic_bytes_per_second, connections, id } = limits;
     let change = LimitsChange { requests_per_second, traffic_bytes_per_second, connections };
-    ok(call.admin.set_limits(&tenant, change).await?)
+    ok(call.admin.set_limits(named(tenant, id), change).await?)
 }
 
-async fn suspend(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Response> {
-    call.admin.suspend_tenant(&tenant).await.map(done)
+async fn suspend(call: Call, tenant: Tenant, Namesake { id }: Namesake) -> Result<Response> {
+    call.admin.suspend_tenant(named(tenant, id)).await.map(done)
 }
 
-async fn resume(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Response> {
-    call.admin.resume_tenant(&tenant).await.map(done)
+async fn resume(call: Call, tenant: Tenant, Namesake { id }: Namesake) -> Result<Response> {
+    call.admin.resume_tenant(named(tenant, id)).await.map(done)
 }
 
-async fn list_credentials(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Response> {
-    ok(call.admin.list_credentials(&tenant).await?)
+async fn list_credentials(call: Call, tenant: Tenant, Namesake { id }: Namesake) -> Result<Response> {
+    ok(call.admin.list_credentials(named(tenant, id)).await?)
 }
 
-async fn add_credential(call: Call, Tenant { tenant }: Tenant, new: NewCredential) -> Result<Response> {
-    created(call.admin.add_credential(&tenant, &new.label, new.read_only.unwrap_or(false)).await?)
+async fn add_credential(call: Call, tenant: Tenant, new: NewCredential) -> Result<Response> {
+    let NewCredential { label, read_only, id } = new;
+    created(call.admin.add_credential(named(tenant, id), &label, read_only.unwrap_or(false)).await?)
 }
 
 async fn revoke_credential(
     call: Call,
-    Credential { tenant, label }: Credential,
-    _: Nothing,
+    Credential { tenant: name, label }: Credential,
+    Namesake { id }: Namesake,
 ) -> Result<Response> {
-    call.admin.revoke_credential(&tenant, &label).await.map(done)
+    call.admin.revoke_credential(Named { name, id }, &label).await.map(done)
 }
 
-async fn move_tenant(call: Call, Tenant { tenant }: Tenant, Host { host }: Host) -> Result<Response> {
-    call.admin.move_tenant(&tenant, &host).await.map(done)
+async fn move_tenant(call: Call, tenant: Tenant, Move { host, id }: Move) -> Result<Response> {
+    call.admin.move_tenant(named(tenant, id), &host).await.map(done)
 }
 
-async fn audit(call: Call, Tenant { tenant }: Tenant, Audit { receipt }: Audit) -> Result<Response> {
-    ok(call.admin.audit(&tenant, receipt, |_| ()).await?)
+async fn audit(call: Call, tenant: Tenant, Audit { receipt, id }: Audit) -> Result<Response> {
+    ok(call.admin.audit(named(tenant, id), receipt, |_| ()).await?)
 }
 
 async fn list_admins(call: Call, _: Nothing, _: Nothing) -> Result<Response> {

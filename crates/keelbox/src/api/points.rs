@@ -57,7 +57,7 @@ pub async fn recover(call: Call, Tenant { tenant }: Tenant, asked: Recovery) -> 
     }
     let (warnings, mut offered) = (Mutex::new(Vec::new()), Vec::new());
     let (from, _place) = call.archive()?;
-    let wanted = Wanted { name: &tenant, from, at, id, new: &new.name };
+    let wanted = Wanted { name: &tenant, from, at, id, same_ledger: false, new: &new.name };
     let (found, point) = wanted.find(admin, &|warning| warnings.lock().push(warning)).await?;
     let new = NewTenant { source: Some(point.head.clone()), ..new };
     let supply = || std::future::ready(found.contents(&point)).boxed();

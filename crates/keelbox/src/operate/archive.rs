@@ -9,19 +9,20 @@ use futures::{
     stream,
 };
 use humantime::format_duration as span_of;
-use keelbox_admin::{Admin, Code};
+use keelbox_admin::{Admin, Code, Coded};
 use keelbox_archive::{
     Archive, Archiver, Fault, Found, Location, MAX_SHARDS, Orders, Reported, Retention, Round, Settings,
     Shard, Share, Summary, Terms, Verified,
 };
-use keelbox_chain::{Point, TenantId, TenantName};
+use keelbox_chain::{Head, Point, TenantId, TenantName};
 use keelbox_fleet::Access;
 use keelbox_node::process;
 use parking_lot::Mutex;
 use serde_json::json;
+use tokio::time::timeout;
 
 use super::{
-    Fleet, MOST_PATIENCE, connect, moment, recover_all, size,
+    Fleet, MOST_PATIENCE, moment, recover_all, size,
     tenant::{Format, waiting},
 };
 use crate::output::{self, Progress, complain, counted, progress, say};
@@ -29,7 +30,8 @@ use crate::output::{self, Progress, complain, counted, progress, say};
 /// A new archive has a shard for this many hosts, and at least that many, since fleets grow.
 const SHARDS: (usize, u32) = (4, 16);
 const SHARDS_AT_ONCE: usize = 8;
-const OPTIONAL_ANSWER: Duration = Duration::from_secs(5);
+/// How long the ledger gets to say whether a deletion that has failed is in force.
+const LAST_LOOK: Duration = Duration::from_secs(2);
 const USUAL_KEEP: Duration = Duration::from_secs(30 * 86_400);
 
 #[derive(clap::Subcommand)]
@@ -177,14 +179,19 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
 }
 
 async fn forget(fleet: &Fleet, archive: &Archive, name: &TenantName, id: Option<TenantId>) -> Result<()> {
-    let (asked, mut in_fleet) = (ask_if_named(fleet, archive).await, None);
-    let shard = archive.shard(archive.shard_of(name)).await?;
-    if let Some((admin, reported)) = asked {
+    let asked = ask_if_named(fleet, archive).await?;
+    let (shard, mut in_fleet) = (archive.shard(archive.shard_of(name)).await?, None);
+    if let Some((admin, reported)) = &asked {
+        in_fleet = admin.any_head(name).await?;
         reported.prepare_writing(&shard).await?;
-        in_fleet = admin.any_head(name).await.ok().flatten().map(|head| head.tenant());
     }
-    let id = if id.is_some() { id } else { shard.namesakes(name, in_fleet).only()? };
-    let forgotten = waiting(format!("erasing {name}"), archive.forget(name, id)).await?;
+    let meant =
+        if id.is_some() { id } else { shard.namesakes(name, in_fleet.as_ref().map(Head::tenant)).only()? };
+    // This may be the repeat of an erasure that has left only the name's next tenant.
+    if let (None, Some(_), Some((admin, _)), Some(head)) = (id, meant, &asked, &in_fleet) {
+        admin.require_no_recent_namesake(head).await?;
+    }
+    let forgotten = waiting(format!("erasing {name}"), archive.forget(name, meant)).await?;
     ensure!(
         !forgotten.has_versions,
         "{name} is out of the archive, but not erased, since the bucket keeps versions of deleted objects; remove \
@@ -224,7 +231,7 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
         );
         archive.set_retention(retention).await?;
     }
-    let settings = Settings { every: args.every, share: args.share };
+    let settings = Settings { every: args.every, is_regular: !args.once, share: args.share };
     let mut archiver = Archiver::new(&admin, archive, settings);
     let made = |round: &Round| {
         format!("Made {}, and stored {}.", counted(round.points.len(), "point"), size(round.bytes))
@@ -252,16 +259,17 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
     archiver.run(report).await
 }
 
-/// Stores the last point of `name` in each of the `archives`, as its `deletion` asks for that.
+/// Stores the last point of the tenant of `head` in each of the `archives`, as its `deletion` asks for that, and then notes the deletion.
 pub async fn during<T>(
     (admin, access): (&Admin, &Access),
     archives: &[Location],
-    name: &TenantName,
+    head: &Head,
     deletion: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     if archives.is_empty() {
         return deletion.await;
     }
+    let name = &head.descriptor().name;
     let open = async |location: &Location| {
         let archive = Archive::open(location, admin.patience()).await?;
         let ready = async {
@@ -277,11 +285,34 @@ pub async fn during<T>(
         news.for_each(|it| eprintln!("{it}"));
     };
     let running = select_all(archivers.iter_mut().map(|it| Box::pin(it.run(&report))));
-    tokio::select! {
+    let deleted = tokio::select! {
         biased;
         deleted = deletion => deleted,
         (ended, ..) = running => Err(ended.err().unwrap_or_else(|| anyhow!("the archiver has ended"))),
+    };
+    // One that has failed may be in force all the same.
+    let has_gone = async || {
+        let now = timeout(LAST_LOOK, admin.any_head(name)).await;
+        matches!(now, Ok(Ok(Some(now))) if now.is_deleted() || now.tenant() != head.tenant())
+    };
+    if deleted.is_ok() || has_gone().await {
+        let noted = try_join_all(archivers.iter_mut().map(|it| it.note_deletion(head))).await;
+        noted.with_context(|| {
+            Code::Unavailable.saying(format!(
+                "{name} is deleted, but an archive has not noted that; run the command again"
+            ))
+        })?;
     }
+    deleted
+}
+
+/// A fleet that was rebuilt under a lost one's id takes that one's bundles and credentials.
+pub fn reused_ledger() -> Coded {
+    Code::Refused.saying(
+        "this fleet's ledger has a lost fleet's id, so that fleet's machines and credentials would work in it. Put \
+         authority.toml in an empty folder, run `keelbox init FILE --out FOLDER --new-ledger`, and start its nodes on \
+         empty disks. If this fleet must stay, and those are all gone for good, add --same-ledger to the command",
+    )
 }
 
 /// Has this fleet turn away whomever the archive's had revoked. Gives a failure for each order that cannot be read.
@@ -421,16 +452,22 @@ fn print_tenants(mut tenants: Vec<Summary>, format: &Format) -> Result<()> {
     Ok(())
 }
 
-/// For commands that need no fleet. One that does not answer knows nothing.
-async fn ask_if_named(fleet: &Fleet, archive: &Archive) -> Option<(Admin, Reported)> {
-    let admin = connect(&fleet.access().ok()?, fleet.timeout.min(OPTIONAL_ANSWER)).ok()?;
-    let reported = archive.reported_to(&admin, &[]).await.ok()?;
-    Some((admin, reported))
+/// For commands that need no fleet. One that is named must answer.
+async fn ask_if_named(fleet: &Fleet, archive: &Archive) -> Result<Option<(Admin, Reported)>> {
+    if fleet.config.is_none() {
+        return Ok(None);
+    }
+    let asked = async {
+        let admin = fleet.until_revoked(fleet.access()?)?.0;
+        let reported = archive.reported_to(&admin, &admin.ledger_groups()).await?;
+        anyhow::Ok(Some((admin, reported)))
+    };
+    asked.await.context("cannot ask the fleet; if it is lost, leave out --config and KEELBOX_CONFIG")
 }
 
 async fn verify(fleet: &Fleet, source: &Source, name: Option<&TenantName>) -> Result<()> {
     let (archive, location) = (source.open(fleet).await?, &source.from);
-    let reported = ask_if_named(fleet, &archive).await.map(|(_, reported)| reported);
+    let reported = ask_if_named(fleet, &archive).await?.map(|(_, reported)| reported);
     let reported = reported.inspect(|it| say_if_unknown(it, &archive, ON_STDERR)).unwrap_or_default();
     let shards = name.map(|name| archive.shard_of(name)).map_or(0..archive.shards(), |it| it..it + 1);
     let (bar, mut verified, mut unread) =

@@ -4,11 +4,11 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use keelbox_admin::{
-    Code,
+    Code, Named,
     audit::{Change, Findings, Ordered, Reinstatement, Slots, Standing},
     ledger::Forced,
 };
-use keelbox_chain::{Departure, PublicKey, Record, TenantName};
+use keelbox_chain::{Departure, PublicKey, Record, TenantId, TenantName};
 use keelbox_ledger_client::Forbidden;
 
 use super::{Fleet, moment};
@@ -27,6 +27,9 @@ Examples:
 Exit status: 0 if all that was asked is proved, 3 if the receipt is unprovable, and else 1.")]
 pub struct Args {
     name: TenantName,
+    /// Its id, so that no other tenant that has the name is taken for it
+    #[arg(long)]
+    id: Option<TenantId>,
     /// A reply of KEELBOX.RECEIPT, to look for in the chain
     #[arg(long, value_name = "HEX", value_parser = parse_receipt)]
     receipt: Option<Record>,
@@ -59,8 +62,9 @@ pub async fn run(fleet: &Fleet, args: Args) -> Result<ExitCode> {
     }
     let (admin, bar) =
         (super::connect(&access, fleet.timeout)?, progress("reading the chain", Progress::Time));
-    let findings =
-        admin.audit(&args.name, args.receipt, |seen| bar.set_message(format!("{seen} records verified")));
+    let findings = admin.audit(Named { name: args.name.clone(), id: args.id }, args.receipt, |seen| {
+        bar.set_message(format!("{seen} records verified"))
+    });
     let findings = findings.await.map_err(|error| {
         match error.is::<Forbidden>() && access.credential.peer.audits(&args.name) {
             true => {

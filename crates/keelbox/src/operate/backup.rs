@@ -8,16 +8,16 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use keelbox_admin::{
-    Admin, Code,
+    Admin, Code, Named,
     backup::Backup,
     rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
 };
-use keelbox_chain::{Digest, Head, HostName, PublicKey, TenantName};
+use keelbox_chain::{Digest, Head, HostName, PublicKey};
 use keelbox_enclave::admin::RestoreRequest;
 use keelbox_fleet::files::Replacement;
 use keelbox_seal::Secret;
 
-use super::size;
+use super::{size, tenant::Which};
 use crate::output::{self, Progress, progress, say};
 
 /// Nothing was restored: the tenant has yet to authorise it.
@@ -26,7 +26,8 @@ const AWAITS_CONSENT: u8 = 3;
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  keelbox --config admin.toml tenant backup acme --out acme.backup")]
 pub struct Take {
-    name: TenantName,
+    #[command(flatten)]
+    name: Which,
     /// The file to write; it appears only once it is whole
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -102,7 +103,8 @@ A restore takes three steps, with no write to the tenant in between:
   keelbox authorise-restore REQUEST                                     # the tenant, with its secret
   keelbox --config admin.toml tenant restore acme --from acme.backup --authorisation TOKEN")]
 pub struct Restore {
-    name: TenantName,
+    #[command(flatten)]
+    name: Which,
     /// The backup
     #[arg(long, value_name = "FILE")]
     from: PathBuf,
@@ -128,7 +130,9 @@ pub async fn restore(admin: &Admin, args: &Restore) -> Result<ExitCode> {
     let backup =
         if args.authorisation.is_some() { open(&args.from).await? } else { verified(&args.from).await? };
     let name = &backup.head().descriptor().name;
-    ensure!(*name == args.name, "{} is a backup of {name}, not of {}", args.from.display(), args.name);
+    let (meant, id, file) = (Named::from(&args.name), backup.head().tenant(), args.from.display());
+    ensure!(*name == meant.name, "{file} is a backup of {name}, not of {meant}");
+    ensure!(meant.id.is_none_or(|it| it == id), "{file} is a backup of the {name} whose id is {id}");
     let Some(authorisation) = args.authorisation else {
         let (request, is_disputed) = admin.restore_request(backup.head()).await?;
         if is_disputed {

@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result};
 use keelbox_admin::{Admin, Listed};
-use keelbox_chain::{Label, TenantName};
+use keelbox_chain::Label;
 
-use super::tenant::{Format, waiting};
+use super::tenant::{Format, Which, waiting};
 use crate::output::{self, say};
 
 #[derive(clap::Subcommand)]
@@ -18,7 +18,8 @@ pub enum Command {
     /// Give a tenant one more secret, and print it
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant credential add acme web --json")]
     Add {
-        name: TenantName,
+        #[command(flatten)]
+        name: Which,
         label: Label,
         /// Let its clients read and subscribe, and change nothing
         #[arg(long)]
@@ -28,11 +29,16 @@ pub enum Command {
     },
     /// End a credential, with its connections and programs
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant credential revoke acme web")]
-    Revoke { name: TenantName, label: Label },
+    Revoke {
+        #[command(flatten)]
+        name: Which,
+        label: Label,
+    },
     /// List a tenant's credentials, without their secrets
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant credential list acme")]
     List {
-        name: TenantName,
+        #[command(flatten)]
+        name: Which,
         #[command(flatten)]
         format: Format,
     },

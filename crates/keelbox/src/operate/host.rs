@@ -101,6 +101,6 @@ async fn other_bearer(admin: &Admin, access: &Access, name: &HostName) -> Option
     } else if access.replicas.iter().any(|replica| replica.name == *name) {
         Some("a replica of the ledger")
     } else {
-        admin.head(&name.as_str().parse().ok()?).await.ok().map(|_| "a tenant")
+        admin.head(&name.as_str().parse::<keelbox_chain::TenantName>().ok()?).await.ok().map(|_| "a tenant")
     }
 }

@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture};
-use keelbox_admin::{Admin, Code, Contents, Created, IdempotencyKey, NewTenant};
+use keelbox_admin::{Admin, Code, Contents, Created, IdempotencyKey, Named, NewTenant};
 use keelbox_archive::{Archive, Found, Location};
 use keelbox_chain::{Head, HostName, Point, TenantId, TenantName};
 use serde::Serialize;
@@ -13,7 +13,7 @@ use super::{
     archive,
     attempts::Attempts,
     backup, moment, parse_size,
-    tenant::{Format, hand_over_as},
+    tenant::{Format, Which, hand_over_as},
 };
 use crate::output::{self, Progress, progress};
 
@@ -35,6 +35,9 @@ pub struct Recover {
     /// Which tenant, if several have had the name [default: the last]
     #[arg(long)]
     id: Option<TenantId>,
+    /// Go ahead though this fleet has the id of a lost one, whose machines and credentials work in it
+    #[arg(long)]
+    same_ledger: bool,
     #[command(flatten)]
     new: New,
 }
@@ -42,7 +45,8 @@ pub struct Recover {
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  keelbox --config admin.toml tenant clone acme --as acme-staging")]
 pub struct Clone {
-    name: TenantName,
+    #[command(flatten)]
+    name: Which,
     /// Makes a repeat safe: with the same KEY and flags, it prints the tenant that an earlier run made, with its
     /// secret if that was within 24 hours. Use a random KEY
     #[arg(long, value_name = "KEY")]
@@ -77,7 +81,10 @@ struct Recovered<'a> {
     time: Option<String>,
 }
 
-pub async fn recover(admin: &Admin, Recover { name, from, at, id, new }: &Recover) -> Result<()> {
+pub async fn recover(
+    admin: &Admin,
+    Recover { name, from, at, id, same_ledger, new }: &Recover,
+) -> Result<()> {
     if let Location::Folder(path) = from
         && path.is_file()
     {
@@ -100,7 +107,7 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, id, new }: &Recove
             .make(admin, None, &head, None, || backup::open(path).map(|it| it.map(Contents::from)).boxed())
             .await;
     }
-    let wanted = Wanted { name, from, at: *at, id: *id, new: &new.name };
+    let wanted = Wanted { name, from, at: *at, id: *id, same_ledger: *same_ledger, new: &new.name };
     let (found, point) = wanted.find(admin, archive::ON_STDERR).await?;
     new.make(admin, None, &point.head, Some(point.time), || {
         std::future::ready(found.contents(&point)).boxed()
@@ -114,6 +121,8 @@ pub struct Wanted<'a> {
     pub from: &'a Location,
     pub at: Option<u64>,
     pub id: Option<TenantId>,
+    /// The operator knows that the fleet has a lost one's id.
+    pub same_ledger: bool,
     /// The name of the tenant that is to be made.
     pub new: &'a TenantName,
 }
@@ -121,7 +130,7 @@ pub struct Wanted<'a> {
 impl Wanted<'_> {
     /// It also has this fleet uphold the archive's revocations, which must come before any tenant is made.
     pub async fn find(self, admin: &Admin, warn: archive::Warn<'_>) -> Result<(Found, Point)> {
-        let Self { name, from, at, id, new } = self;
+        let Self { name, from, at, id, same_ledger, new } = self;
         let archive = Archive::open(from, admin.patience()).await?;
         let reported = archive::reported(admin, &archive, &[admin.ledger_group_of(name)], warn).await?;
         let shard = archive.shard(archive.shard_of(name)).await?;
@@ -149,6 +158,22 @@ impl Wanted<'_> {
         if let (None, Some(last)) = (at, &last) {
             require_last_writes(admin, point, last).await?;
         }
+        let is_newest = last
+            .as_ref()
+            .is_some_and(|it| (it.tenant(), it.version()) == (point.head.tenant(), point.version));
+        if let Some(group) = reported.silent.first().filter(|_| at.is_none() && !is_newest) {
+            bail!(Code::Unavailable.saying(format!(
+                "ledger group {group} does not answer, and may know of later points than that of {}; try again, or take that \
+                 one with --at now",
+                moment::show(point.time)
+            )));
+        }
+        let is_lost = archive.require_fleet(admin.authority()).is_ok()
+            && !admin.has_chain(name, point.head.tenant()).await?;
+        ensure!(
+            same_ledger || !is_lost || !archive.shows_a_reused_ledger(admin, &reported).await?,
+            archive::reused_ledger()
+        );
         archive::uphold_revocations(admin, &archive).await?.iter().for_each(|it| warn(format!("{it:#}")));
         if id.is_none() && namesakes.are_several() {
             warn(format!(
@@ -192,17 +217,20 @@ pub fn choose<'a>(found: &'a Found, name: &TenantName, at: Option<u64>) -> Resul
 }
 
 pub async fn clone(admin: &Admin, Clone { name, idempotency_key, new }: &Clone) -> Result<()> {
-    let source = source_of_clone(admin, name, &new.name).await?;
-    new.make(admin, idempotency_key.clone(), &source, None, || admin.contents(name).boxed()).await
+    let (head, source) = source_of_clone(admin, name.into(), &new.name).await?;
+    new.make(admin, idempotency_key.clone(), &head, None, || admin.contents(&source).boxed()).await
 }
 
-/// A repeat must find its clone even if the source has been deleted since.
-pub async fn source_of_clone(admin: &Admin, source: &TenantName, clone: &TenantName) -> Result<Head> {
-    let head = admin.last_head(source).await?;
-    if !head.is_deleted() || admin.any_head(clone).await?.is_some_and(|it| !it.is_deleted()) {
-        return Ok(head);
+/// The last head of the source's name, and the tenant that every try copies. A repeat must find its clone even if the source
+/// has been deleted since.
+pub async fn source_of_clone(admin: &Admin, source: Named, clone: &TenantName) -> Result<(Head, Named)> {
+    let head = admin.last_head(&source.name).await?;
+    let source = Named { id: source.id.or(Some(head.tenant())), ..source };
+    let lives = !head.is_deleted() && source.id == Some(head.tenant());
+    if lives || admin.any_head(clone).await?.is_some_and(|it| !it.is_deleted()) {
+        return Ok((head, source));
     }
-    admin.head(source).await
+    Ok((admin.head(&source).await?, source))
 }
 
 impl New {

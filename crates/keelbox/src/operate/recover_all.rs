@@ -11,6 +11,7 @@ use keelbox_admin::{Admin, Code, Credentials, Place};
 use keelbox_archive::{Archive, Fault, Found, Reported, Shard, Summary};
 use keelbox_chain::{Head, HostName, Point, TenantId, TenantName};
 use keelbox_fleet::Access;
+use keelbox_seal::Secret;
 
 use super::{
     archive, bulk, moment,
@@ -49,6 +50,9 @@ pub struct Args {
     /// What to add to each name, since the lost hosts' tenants keep theirs
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true, requires = "of_hosts")]
     suffix: Option<String>,
+    /// Go ahead though this fleet has the id of a lost one, whose machines and credentials work in it
+    #[arg(long)]
+    same_ledger: bool,
 }
 
 /// One run of the command.
@@ -79,6 +83,12 @@ enum Successor {
 
 pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     let archive = Archive::open(&args.archive.from, admin.patience()).await?;
+    archive.require_fleet(admin.authority()).with_context(|| {
+        Code::Refused
+            .saying(format!("cannot recover from {}. Keep every copy of authority.toml", args.archive.from))
+    })?;
+    // Another run may add lines once the heads have been read.
+    let earlier_lines = RecoveryFile::listed_in(&args.out)?;
     let mut failures = archive::uphold_revocations(admin, &archive).await?;
     let reported = archive::reported(admin, &archive, &admin.ledger_groups(), archive::ON_STDERR).await?;
     let shards = archive::read_shards(&archive).await;
@@ -86,7 +96,10 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
         admin.heads().await?.into_iter().map(|head| (head.descriptor().name.clone(), head)),
     );
     if args.of_hosts.is_empty() {
-        require_another_ledger(admin, &archive, &shards, &heads).await?;
+        ensure!(
+            args.same_ledger || !has_a_lost_ledgers_id(admin, &archive, &reported, &shards, &heads).await?,
+            archive::reused_ledger()
+        );
         failures.extend(archive::unread(&shards));
     }
     let (wanted, secrets) =
@@ -109,7 +122,8 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     jobs.extend(missing.into_iter().zip(places.into_iter().map(Successor::ToMake)));
     // What the file says of these is about the tenants of another fleet.
     let unlisted = jobs.iter().filter(|(_, successor)| !matches!(successor, Successor::Listed(_)));
-    let outdated = BTreeSet::from_iter(unlisted.map(|(lost, _)| lost.new.clone()));
+    let unlisted = BTreeSet::from_iter(unlisted.map(|(lost, _)| &lost.new));
+    let outdated = Vec::from_iter(earlier_lines.into_iter().filter(|it| unlisted.contains(&it.name)));
 
     let bar = progress("recovering", Progress::Items(jobs.len()));
     let noted = stream::iter(jobs.chunks(NOTED_AT_ONCE)).then(|jobs| recovery.find_and_note(jobs));
@@ -134,25 +148,25 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     Ok(())
 }
 
-/// A fleet that was rebuilt under a lost one's id takes that one's bundles and credentials. One that has any of the archive's
-/// tenants was not rebuilt: it is the archive's own.
-async fn require_another_ledger(
+/// Whether this fleet was rebuilt under the id of the one whose tenants it is to recover.
+async fn has_a_lost_ledgers_id(
     admin: &Admin,
     archive: &Archive,
+    reported: &Reported,
     shards: &[Result<Shard, Fault>],
     heads: &BTreeMap<TenantName, Head>,
-) -> Result<()> {
-    let own = BTreeSet::from_iter(heads.values().map(Head::tenant));
-    let archived = BTreeSet::from_iter(shards.iter().flatten().flat_map(Shard::tenants).map(|it| it.id));
-    ensure!(
-        archived.is_empty() || !archived.is_disjoint(&own) || !archive.has_met_ledger(admin.ledger_id()).await?,
-        Code::Refused.saying(
-            "this fleet's ledger has a lost fleet's id, so that fleet's machines and credentials would work in it. Put \
-             authority.toml in an empty folder, run `keelbox init FILE --out FOLDER --new-ledger`, and start its nodes on \
-             empty disks"
-        )
-    );
-    Ok(())
+) -> Result<bool> {
+    let archived = Vec::from_iter(shards.iter().flatten().flat_map(Shard::tenants));
+    let is_own = |tenant: &Summary| heads.get(&tenant.name).is_some_and(|it| it.tenant() == tenant.id);
+    if !archived.iter().any(is_own) {
+        return Ok(!archived.is_empty() && archive.has_met_ledger(admin.ledger_id()).await?);
+    }
+    for tenant in archived.iter().filter(|it| it.deleted_at.is_none() && !is_own(it)) {
+        if !admin.has_chain(&tenant.name, tenant.id).await? {
+            return archive.shows_a_reused_ledger(admin, reported).await;
+        }
+    }
+    Ok(false)
 }
 
 impl Recovery<'_> {
@@ -214,10 +228,16 @@ impl Recovery<'_> {
 
     /// Reads each name's points, and writes down which of them this run takes.
     async fn find_and_note(&self, jobs: &[(Lost, Successor)]) -> Vec<Result<Found>> {
-        let find = async |(Lost { name, ids, .. }, _): &(Lost, Successor)| {
+        let find = async |(Lost { name, ids, new }, successor): &(Lost, Successor)| {
             let shard = self.shards[self.archive.shard_of(name) as usize].as_ref().map_err(Fault::clone)?;
             archive::require_current(&self.reported, shard, name, self.args.at, archive::ON_STDERR)?;
             let found = shard.find(name).await?;
+            // An archiver may have marked the source as deleted since, and archived the successor.
+            if let Successor::Made(made) = successor
+                && let Some(source) = self.source_of(&found, new, &made.secret)
+            {
+                return Ok(found.only(&[source]));
+            }
             let (made_from_earlier, found) = (recoveries(&found), found.only(ids));
             if let Some(id) = found.choose(self.args.at).map(|point| point.head.tenant()) {
                 // Whoever had the name last is the one who will be given the new secret.
@@ -250,6 +270,14 @@ impl Recovery<'_> {
         }
     }
 
+    /// The tenant from whose point an earlier run made `new`.
+    fn source_of(&self, found: &Found, new: &TenantName, secret: &Secret) -> Option<TenantId> {
+        let (time, made) = (self.secrets.time_of(new, secret, String::new())?, self.heads[new].tenant());
+        let mut sources =
+            found.points().into_iter().filter(|it| moment::show(it.time) == time).map(|it| it.head.tenant());
+        sources.find(|id| *id != made)
+    }
+
     /// Puts the successor's `line` for the file, unless that has it. One that was made from another point needs it too.
     async fn recover(
         &self,
@@ -278,6 +306,10 @@ impl Recovery<'_> {
                 self.admin.create_at(Some(&supply), &mut offers, new, quota, Some(place)).await?
             }
         };
+        let made = match successor {
+            Successor::Made(_) => self.heads[new].clone(),
+            _ => self.admin.head(new).await?,
+        };
         // The last that is known of the source counts, whichever point was asked for. Nobody has the new secret yet.
         let is_suspended =
             match self.heads.get(&lost.name).filter(|head| head.tenant() == point.head.tenant()) {
@@ -285,11 +317,10 @@ impl Recovery<'_> {
                 None => found.is_suspended(point.head.tenant()).await?,
             };
         if is_suspended {
-            self.admin.suspend_tenant(new).await?;
+            self.admin.suspend_tenant(&made).await?;
             eprintln!("{new} is suspended, as it was before. `keelbox tenant resume` ends that.");
         }
-        let (time, id) =
-            (self.secrets.time_of(new, &secret, asked.clone()), self.admin.head(new).await?.tenant());
+        let (time, id) = (self.secrets.time_of(new, &secret, asked.clone()), made.tenant());
         require_asked(&line.insert((Made { name, secret, host, time }, id)).0.time)
     }
 }

@@ -71,6 +71,11 @@ impl RecoveryFile {
         Self::update(path, note).map(drop)
     }
 
+    /// The lines that the file has now.
+    pub fn listed_in(path: &Path) -> Result<Vec<Made>> {
+        Ok(Self::parse(path, &files::read_updated(path)?)?.secrets.tenants)
+    }
+
     pub fn listed(&self) -> &[Made] {
         &self.secrets.tenants
     }
@@ -79,14 +84,14 @@ impl RecoveryFile {
         self.ids.get(&made.name).copied()
     }
 
-    /// Lists the tenants that were `made`, in place of all that the file says of the `outdated` names.
-    pub fn hand_over(
-        path: &Path,
-        outdated: &BTreeSet<TenantName>,
-        made: Vec<(Made, TenantId)>,
-    ) -> Result<Self> {
+    /// Lists the tenants that were `made`, and drops the `outdated` lines. Those that another run has added meanwhile stay.
+    pub fn hand_over(path: &Path, outdated: &[Made], made: Vec<(Made, TenantId)>) -> Result<Self> {
+        let outdated = BTreeMap::from_iter(outdated.iter().map(|it| (&it.name, &it.secret)));
+        let replaced = BTreeSet::from_iter(made.iter().map(|(it, _)| it.name.clone()));
         Self::update(path, |Self { secrets, ids, .. }| {
-            secrets.tenants.retain(|it| !outdated.contains(&it.name));
+            secrets
+                .tenants
+                .retain(|it| !replaced.contains(&it.name) && outdated.get(&it.name) != Some(&&it.secret));
             for (tenant, id) in made {
                 ids.insert(tenant.name.clone(), id);
                 secrets.tenants.push(tenant);
@@ -95,17 +100,18 @@ impl RecoveryFile {
         })
     }
 
+    fn parse(path: &Path, bytes: &[u8]) -> Result<Self> {
+        if bytes.is_empty() {
+            let secrets = Secrets { recovery_seed: Secret::generate(&Machine::os()), tenants: Vec::new() };
+            return Ok(Self { secrets, ids: BTreeMap::new(), runs: Vec::new() });
+        }
+        serde_json::from_slice(bytes)
+            .map_err(|_| anyhow!("{} was not written by this command; name a new file", path.display()))
+    }
+
     fn update(path: &Path, edit: impl FnOnce(&mut Self)) -> Result<Self> {
         files::update(path, |bytes| {
-            let mut secrets = if bytes.is_empty() {
-                let secrets =
-                    Secrets { recovery_seed: Secret::generate(&Machine::os()), tenants: Vec::new() };
-                Self { secrets, ids: BTreeMap::new(), runs: Vec::new() }
-            } else {
-                serde_json::from_slice(bytes).map_err(|_| {
-                    anyhow!("{} was not written by this command; name a new file", path.display())
-                })?
-            };
+            let mut secrets = Self::parse(path, bytes)?;
             edit(&mut secrets);
             *bytes = serde_json::to_vec_pretty(&secrets)?;
             Ok(secrets)

@@ -2,8 +2,8 @@
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
-use keelbox_admin::Admin;
-use keelbox_chain::{Head, HostName, TenantName};
+use keelbox_admin::{Admin, Named};
+use keelbox_chain::{Head, HostName, TenantId, TenantName};
 use keelbox_machine::level::Level;
 use keelbox_seal::Boxes;
 
@@ -27,6 +27,9 @@ Its secrets, receipts, backups and auditors' files go on working.")]
 pub struct Rekey {
     #[arg(required_unless_present = "exposed")]
     name: Option<TenantName>,
+    /// Its id, so that no other tenant that has the name is taken for it
+    #[arg(long, requires = "name", conflicts_with = "exposed")]
+    id: Option<TenantId>,
     /// Every tenant that a revoked host can open, or that any host can, such as those from before 0.10.0
     #[arg(long, conflicts_with = "name")]
     exposed: bool,
@@ -34,7 +37,9 @@ pub struct Rekey {
 
 pub async fn run(admin: &Admin, args: Rekey) -> Result<()> {
     let Some(name) = args.name else { return rekey_exposed(admin).await };
-    say_who_has(&waiting(format!("changing the key of {name}"), admin.rekey(&name)).await?);
+    say_who_has(
+        &waiting(format!("changing the key of {name}"), admin.rekey(Named { name, id: args.id })).await?,
+    );
     say!("A host that had the old key knows the tenant's secrets. If one has leaked, {SECRETS_ADVICE}.");
     Ok(())
 }
@@ -49,9 +54,8 @@ async fn rekey_exposed(admin: &Admin) -> Result<()> {
     admin.require_level(Level::TEN).await?;
     let mut heads = admin.heads().await?;
     heads.retain(|it| !it.is_deleted() && admin.is_exposed(it));
-    let names = heads.iter().map(|it| &it.descriptor().name);
-    let rekey = |name| async move { (name, admin.rekey(name).await) };
-    let (mut outcomes, mut failed) = (stream::iter(names).map(rekey).buffer_unordered(REKEYS_AT_ONCE), 0);
+    let rekey = async |head: &Head| (head.descriptor().name.clone(), admin.rekey(head).await);
+    let (mut outcomes, mut failed) = (stream::iter(&heads).map(rekey).buffer_unordered(REKEYS_AT_ONCE), 0);
     while let Some((name, outcome)) = outcomes.next().await {
         match outcome {
             Ok(head) => say_who_has(&head),

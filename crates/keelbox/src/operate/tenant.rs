@@ -1,13 +1,13 @@
 //! `keelbox tenant`.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{fmt, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use keelbox_admin::{
-    Admin, Code, Created, DEFAULT_QUOTA_BYTES, IdempotencyKey, NewTenant, Unarchived,
+    Admin, Code, Created, DEFAULT_QUOTA_BYTES, IdempotencyKey, Named, NewTenant, Unarchived,
     diagnosis::{Diagnosis, Holder},
 };
-use keelbox_chain::{HostName, LimitsChange, TenantLimits, TenantName};
+use keelbox_chain::{HostName, LimitsChange, TenantId, TenantLimits, TenantName};
 use keelbox_fleet::{Access, Cluster, FleetFolder, Node, files};
 use keelbox_seal::Power;
 
@@ -82,14 +82,16 @@ pub enum Command {
     /// Show a tenant's state, what each copy holds, and what to do next
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant show acme")]
     Show {
-        name: TenantName,
+        #[command(flatten)]
+        name: Which,
         #[command(flatten)]
         format: Format,
     },
     /// Give a tenant a new secret, and close the connections of the old one
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant rotate-secret acme --json")]
     RotateSecret {
-        name: TenantName,
+        #[command(flatten)]
+        name: Which,
         #[command(flatten)]
         format: Format,
     },
@@ -100,14 +102,21 @@ pub enum Command {
     Credential(credential::Command),
     /// End a tenant's connections and programs, and turn new ones away; its data and secrets stay
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant suspend acme")]
-    Suspend { name: TenantName },
+    Suspend {
+        #[command(flatten)]
+        name: Which,
+    },
     /// Let a suspended tenant's clients in again
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant resume acme")]
-    Resume { name: TenantName },
+    Resume {
+        #[command(flatten)]
+        name: Which,
+    },
     /// Change a tenant's quota; over it, reads and deletes still work
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant set-quota acme 64MiB")]
     SetQuota {
-        name: TenantName,
+        #[command(flatten)]
+        name: Which,
         #[arg(value_parser = parse_size)]
         size: u64,
     },
@@ -116,7 +125,8 @@ pub enum Command {
         after_help = "Example:\n  keelbox --config admin.toml tenant set-limits acme --requests 1000 --traffic 10MiB --connections none"
     )]
     SetLimits {
-        name: TenantName,
+        #[command(flatten)]
+        name: Which,
         #[command(flatten)]
         limits: limits::Flags,
         #[command(flatten)]
@@ -125,14 +135,16 @@ pub enum Command {
     /// Move a tenant to another host, while it is served
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant move acme --to host-2")]
     Move {
-        name: TenantName,
+        #[command(flatten)]
+        name: Which,
         #[arg(long, value_name = "HOST")]
         to: HostName,
     },
     /// Delete a tenant, and its data from every host
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant delete acme --yes")]
     Delete {
-        name: TenantName,
+        #[command(flatten)]
+        name: Which,
         /// Do not wait for this holder, though it may have writes that the ledger has lost
         #[arg(long, value_name = "HOST", value_delimiter = ',')]
         without: Vec<HostName>,
@@ -162,7 +174,8 @@ Example:
   keelbox --config admin.toml tenant auditor acme --out acme-auditor.toml
   keelbox --config acme-auditor.toml audit acme")]
     Auditor {
-        name: TenantName,
+        #[command(flatten)]
+        name: Which,
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
@@ -182,6 +195,27 @@ impl Command {
             | Self::Resume { .. } => Power::Provision,
             _ => Power::Operate,
         }
+    }
+}
+
+/// The tenant that an order is for.
+#[derive(clap::Args)]
+pub struct Which {
+    name: TenantName,
+    /// Its id, as `tenant show` prints it, so that no other tenant that has the name is taken for it
+    #[arg(long)]
+    id: Option<TenantId>,
+}
+
+impl From<&Which> for Named {
+    fn from(Which { name, id }: &Which) -> Self {
+        Self { name: name.clone(), id: *id }
+    }
+}
+
+impl fmt::Display for Which {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.name.fmt(f)
     }
 }
 
@@ -262,8 +296,12 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
                     .saying(format!("this deletes {name} and all its data for good; add --yes to do it"))
             );
             let unarchived = if skip_archive { Unarchived::GiveUp } else { Unarchived::Await };
-            let deletion = admin.delete_with(&name, unarchived);
-            let deletion = super::archive::during((&admin, &access), &archive, &name, deletion);
+            let Some(head) = admin.head_to_delete(&Named::from(&name)).await? else {
+                say!("That {name} was deleted earlier. A later tenant has had its name, and is not touched.");
+                return Ok(ExitCode::SUCCESS);
+            };
+            let deletion = admin.delete_with(head.clone(), unarchived);
+            let deletion = super::archive::during((&admin, &access), &archive, &head, deletion);
             let untold = waiting(format!("deleting {name}"), deletion).await?;
             say!("Deleted {name}.");
             untold

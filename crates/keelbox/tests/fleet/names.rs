@@ -13,7 +13,7 @@ fn reads_a_chain(fleet: &Fleet, file: &str) -> bool {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let patience = std::time::Duration::from_secs(60);
         let admin = Admin::connect(Machine::os(), &access.credential, access.ledger, Vec::new(), patience);
-        admin.unwrap().audit(&"acme".parse().unwrap(), None, drop).await.is_ok()
+        admin.unwrap().audit(&"acme".parse::<keelbox_chain::TenantName>().unwrap(), None, drop).await.is_ok()
     })
 }
 
@@ -26,7 +26,8 @@ fn a_customer_gets_nothing_of_another_with_the_same_name() {
     let (mut secrets, mut holder) = (Vec::<String>::new(), None);
     for _ in 0..24 {
         if holder.is_some() && random.random_bool(0.3) {
-            fleet.run("tenant delete acme --yes").ok();
+            let shown = fleet.run("tenant show acme --json").json();
+            fleet.run(&format!("tenant delete acme --yes --id {}", shown["id"].as_str().unwrap())).ok();
             holder = None;
             continue;
         }

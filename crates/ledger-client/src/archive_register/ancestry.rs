@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::ShardCounter;
 
-/// The manifests before one, oldest first, back to a counter that the ledger has had. It is empty until an archiver has
-/// written the shard at level 9.
+/// The manifests before one, oldest first, back to a counter that the ledger has had. It is empty until the shard has
+/// been written at level 9.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ancestry(Vec<ShardCounter>);
 
@@ -18,16 +18,20 @@ impl Ancestry {
     /// Whether the manifest `own`, which has this ancestry, is `known` or was built on it.
     pub(super) fn passes_through(&self, own: ShardCounter, known: ShardCounter) -> bool {
         match self.0.first() {
-            _ if own.number <= known.number => own.has_reached(known),
+            // Level 8 kept no digest, but none of its manifests had an ancestry.
+            _ if own.number == known.number => {
+                own.has_reached(known) && own.has_ancestry == known.has_ancestry
+            }
+            _ if own.number < known.number => false,
             None => !known.has_ancestry,
             // A group that was down, or has been rewound, has an earlier counter than the writer was judged by.
-            Some(oldest) if known.number < oldest.number => true,
-            Some(_) => self.0.iter().any(|it| it.number == known.number && it.has_reached(known)),
+            Some(oldest) if known.number < oldest.number => oldest.has_ancestry || !known.has_ancestry,
+            Some(_) => self.0.iter().any(|it| it.number == known.number && self.passes_through(*it, known)),
         }
     }
 
-    /// That of the manifest after `own`. Only a writer that has read the ledger's counter, as `known`, can begin an ancestry
-    /// or shorten one.
+    /// That of the manifest after `own`. Only a writer that has read the ledger's counter, as `known`, can shorten an
+    /// ancestry. Another begins one by giving `own`.
     pub fn after(&self, own: ShardCounter, known: Option<ShardCounter>) -> Self {
         let mut next = self.0.clone();
         match known.filter(|known| self.passes_through(own, *known)) {

@@ -87,6 +87,8 @@ pub enum RegisterNote {
     Round { url: String, shards: Vec<(u32, ShardProgress)> },
     /// Only from an operator.
     Retire(Descent),
+    /// From level 10 on. `Round`, from an archiver that will be back on time. So the next may be overdue sooner than it was.
+    RegularRound { url: String, shards: Vec<(u32, ShardProgress)> },
 }
 
 /// What a shard of an archive is worth.
@@ -116,13 +118,16 @@ impl ShardProgress {
         Self { counter, read: 0..=0, whole_at: None }
     }
 
-    fn merge(&mut self, other: &Self) {
+    /// With `resets_overdue`, the later reading alone says when the next is overdue.
+    fn merge(&mut self, other: &Self, resets_overdue: bool) {
         if other.counter.has_reached(self.counter) {
             let same = self.counter.digest.filter(|_| other.counter.number == self.counter.number);
             self.counter = ShardCounter { digest: other.counter.digest.or(same), ..other.counter };
         }
+        let [ours, theirs] = [&self.read, &other.read].map(|it| (*it.start(), *it.end()));
+        let (start, end) = ours.max(theirs);
         // One run must not make a slower archiver look overdue.
-        self.read = *self.read.start().max(other.read.start())..=*self.read.end().max(other.read.end());
+        self.read = start..=if resets_overdue { end } else { ours.1.max(theirs.1) };
         self.whole_at = self.whole_at.max(other.whole_at);
     }
 }
@@ -156,7 +161,7 @@ impl RegisterNote {
         };
         match self {
             Self::Enter(Registration { url, shards, .. }) => fits(url, shards.len()),
-            Self::Round { url, shards } => fits(url, shards.len()),
+            Self::Round { url, shards } | Self::RegularRound { url, shards } => fits(url, shards.len()),
             Self::Retire(_) => true,
         }
     }
@@ -170,11 +175,16 @@ impl ArchiveRegister {
                 self.archives.entry(id).or_insert_with(|| new.clone());
             }
             RegisterNote::Enter(_) => {}
-            RegisterNote::Round { url, shards } => {
+            RegisterNote::Round { url, shards } | RegisterNote::RegularRound { url, shards } => {
                 let Some(archive) = self.archives.get_mut(&id) else { return false };
                 archive.url.clone_from(url);
+                let is_regular = matches!(note, RegisterNote::RegularRound { .. });
                 for (number, progress) in shards {
-                    archive.shards.get_mut(*number as usize).into_iter().for_each(|it| it.merge(progress));
+                    archive
+                        .shards
+                        .get_mut(*number as usize)
+                        .into_iter()
+                        .for_each(|it| it.merge(progress, is_regular));
                 }
             }
             RegisterNote::Retire(descent) => {
@@ -191,7 +201,7 @@ impl ArchiveRegister {
         self.retired.extend(&other.retired);
         for (id, theirs) in &other.archives {
             let ours = self.archives.entry(*id).or_insert_with(|| theirs.clone());
-            ours.shards.iter_mut().zip(&theirs.shards).for_each(|(ours, theirs)| ours.merge(theirs));
+            ours.shards.iter_mut().zip(&theirs.shards).for_each(|(ours, theirs)| ours.merge(theirs, true));
         }
     }
 

@@ -20,6 +20,10 @@ impl Copy {
         let (number, has_ancestry) = (self.counter.number + 1, !self.ancestry.is_empty());
         self.counter = ShardCounter { number, digest: Some([random; 8]), has_ancestry };
     }
+
+    fn forget(&mut self, random: u8) {
+        self.commit(self.ancestry.is_empty().then_some(self.counter), random);
+    }
 }
 
 #[derive(Clone, Default)]
@@ -88,7 +92,7 @@ impl World {
         match step {
             Step::Round { copy, stages } => self.round(copy, stages, true),
             Step::PartialRound(copy) => self.round(copy, 4, false),
-            Step::Forget(copy) => (0..2).for_each(|_| self.copies[copy].commit(None, self.steps)),
+            Step::Forget(copy) => (0..2).for_each(|_| self.copies[copy].forget(self.steps)),
             Step::Overwrite(copy) => self.copies[copy] = self.copies[1 - copy].clone(),
             Step::Retire(copy) => {
                 let id = self.copies[copy].identity.id;
@@ -161,6 +165,20 @@ fn an_ancestry_stays_short_and_passes_through_every_earlier_counter() {
     }
     assert!(counters.iter().all(|it| copy.ancestry.passes_through(copy.counter, *it)));
     assert_eq!(copy.ancestry, Ancestry::default().after(counters[19], Some(counters[19])));
+}
+
+#[test]
+fn forgetting_hides_no_put_back_of_a_shard_from_level_8() {
+    let counter = |number, digest| ShardCounter { number, digest, has_ancestry: false };
+    for known in [None, Some([0; 8])].map(|digest| counter(3, digest)) {
+        for number in 0..=3 {
+            let mut copy = Copy { counter: counter(number, Some([0; 8])), ..Copy::default() };
+            for random in 1..6 {
+                copy.forget(random);
+                assert_eq!(copy.ancestry.passes_through(copy.counter, known), number == 3);
+            }
+        }
+    }
 }
 
 fn enter(register: &mut ArchiveRegister, id: u8) -> bool {

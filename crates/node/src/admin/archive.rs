@@ -73,7 +73,7 @@ impl Supplier {
                 self.copy(&caller, &holds, &name, tenant, &have, clock).await
             }
             ArchiveRequest::Awaited(archive) => Ok(ArchiveReply::Awaited(self.last_points.awaited(archive))),
-            ArchiveRequest::Archivers => Ok(ArchiveReply::Archivers(self.changes.archivers())),
+            ArchiveRequest::Archivers => Ok(ArchiveReply::Archivers(self.changes.archives())),
             ArchiveRequest::LastPoint { name, tenant, mark, archives } => self
                 .last_points
                 .ask_for(caller, (name, tenant), mark, &archives)

@@ -2,24 +2,32 @@
 //!
 //! Writes pay nothing for it: the heads are compared when somebody asks, and not at all until an archiver has.
 
-use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+    time::Duration,
+};
 
 use keelbox_chain::{TenantId, TenantName};
 use keelbox_enclave::{
     Enclave, State,
     admin::{ArchiveReply, Cursor, Listed, Mark},
 };
-use keelbox_ledger_client::{ArchiveId, MAX_ARCHIVES};
+use keelbox_ledger_client::{ArchiveId, MAX_ARCHIVES, protocol::FIRST_GROUP};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric},
     metrics::{MetricType, gauge::ConstGauge},
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// An archiver counts as running for this long after it has said so.
 const RUNNING: Duration = Duration::from_secs(10);
+
+/// How often a host that has heard of an archive asks the ledger whether that is retired.
+const RETIREMENTS: Duration = Duration::from_secs(5);
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -38,6 +46,8 @@ struct Table {
     asked_at: Option<Instant>,
     /// When each running archiver last said so.
     archivers: BTreeMap<ArchiveId, Instant>,
+    /// Those that have told of their points, and are not known to be retired.
+    archives: BTreeSet<ArchiveId>,
     rows: BTreeMap<TenantName, Row>,
     /// The host's tenants that it does not serve. It does not know their last writes, so the archive may always lack some.
     unserved: BTreeMap<TenantName, Unserved>,
@@ -48,28 +58,62 @@ struct Row {
     /// The look that found it so.
     changed: u64,
     is_served: bool,
-    stored: Option<Mark>,
-    /// Some archive has all that was acknowledged before then.
-    safe_at: Instant,
+    /// What each archive has last said. The latest word comes last.
+    stored: Vec<Stored>,
+    /// Until the first word of the tenant's points, an archive is guessed to have all that was acknowledged before then.
+    guess: Instant,
     /// The running archivers that have said that they are behind: what each has, and when it first said so.
     behind: BTreeMap<ArchiveId, (Mark, Instant)>,
 }
 
+struct Stored {
+    archive: ArchiveId,
+    mark: Mark,
+    /// It has all that was acknowledged before then.
+    safe_at: Instant,
+}
+
 struct Unserved {
     is_booting: bool,
-    /// As in a [`Row`].
+    /// As for a [`Row`].
     safe_at: Instant,
 }
 
 impl Row {
     fn is_stored(&self) -> bool {
-        self.stored == Some(self.listed.mark)
+        self.stored.last().is_some_and(|it| it.mark == self.listed.mark)
+    }
+
+    /// Some archive has all that was acknowledged before then.
+    fn safe_at(&self) -> Instant {
+        self.stored.iter().map(|it| it.safe_at).max().unwrap_or(self.guess)
     }
 }
 
 impl Changes {
     pub fn new(enclave: Enclave) -> Self {
         Self { enclave, table: Arc::default() }
+    }
+
+    /// Ends once no archive is left.
+    async fn forget_retired(self) {
+        loop {
+            sleep(RETIREMENTS).await;
+            let register = self.enclave.env().ledger.archive_register(FIRST_GROUP).await;
+            let mut table = self.table.lock();
+            let known = table.archives.len();
+            table.archives.retain(|id| !register.is_retired(*id));
+            if table.archives.len() < known {
+                table
+                    .rows
+                    .values_mut()
+                    .for_each(|row| row.stored.retain(|it| !register.is_retired(it.archive)));
+            }
+            if table.archives.is_empty() {
+                table.asked_at = None;
+                return;
+            }
+        }
     }
 
     pub fn since(&self, cursor: Option<Cursor>) -> ArchiveReply {
@@ -88,8 +132,14 @@ impl Changes {
         }
     }
 
+    /// All that this process has heard of. A ledger that has lost its disks has forgotten them.
+    pub fn archives(&self) -> Vec<ArchiveId> {
+        let running = BTreeSet::from_iter(self.archivers());
+        self.table.lock().archives.union(&running).copied().collect()
+    }
+
     /// The archives that have a running archiver.
-    pub fn archivers(&self) -> Vec<ArchiveId> {
+    fn archivers(&self) -> Vec<ArchiveId> {
         let mut table = self.table.lock();
         table.archivers.retain(|_, at| at.elapsed() < RUNNING);
         table.archivers.keys().copied().collect()
@@ -103,15 +153,24 @@ impl Changes {
 
     pub fn note_stored(&self, archive: ArchiveId, points: Vec<(TenantName, Mark, Duration)>) {
         let mut table = self.table.lock();
+        if table.archives.is_empty() {
+            tokio::spawn(self.clone().forget_retired());
+        }
+        // Some may have been retired a moment ago.
+        if table.archives.len() >= 2 * MAX_ARCHIVES && !table.archives.contains(&archive) {
+            return;
+        }
+        table.archives.insert(archive);
         for (name, mark, age) in points {
             if let Some(row) = table.rows.get_mut(&name) {
-                let made = Instant::now().checked_sub(age).unwrap_or(row.safe_at);
+                let made = Instant::now().checked_sub(age).unwrap_or(row.safe_at());
                 let before = row.behind.remove(&archive).filter(|(had, _)| *had == mark);
                 if mark != row.listed.mark {
                     row.behind.insert(archive, before.unwrap_or((mark, Instant::now())));
                 }
-                // Until the first word of a tenant's points, its time was only a guess.
-                row.safe_at = if row.stored.replace(mark).is_some() { row.safe_at.max(made) } else { made };
+                let earlier = row.stored.extract_if(.., |it| it.archive == archive).last();
+                let safe_at = earlier.map_or(made, |it| it.safe_at.max(made));
+                row.stored.push(Stored { archive, mark, safe_at });
             } else if let Some(tenant) = table.unserved.get_mut(&name).filter(|it| !it.is_booting) {
                 // For one that is about to be served, an idle tenant's old point would only raise a false alarm.
                 tenant.safe_at = Instant::now().checked_sub(age).unwrap_or(tenant.safe_at);
@@ -131,7 +190,7 @@ impl Changes {
         self.table.lock().asked_at?;
         let table = self.look();
         let behind = table.rows.values().filter(|row| !row.is_stored());
-        let since = behind.map(|row| row.safe_at).chain(table.unserved.values().map(|it| it.safe_at));
+        let since = behind.map(Row::safe_at).chain(table.unserved.values().map(|it| it.safe_at));
         let stuck = table.rows.values().flat_map(|row| row.behind.values()).map(|(_, since)| *since);
         Some(since.chain(stuck).min().map_or(Duration::ZERO, |since| since.elapsed()))
     }
@@ -146,7 +205,7 @@ impl Changes {
             let mut row = before.remove(&report.name);
             if report.served.is_none() && report.state != State::Fenced {
                 let known =
-                    row.as_ref().map(|it| it.safe_at).or(unserved.get(&report.name).map(|it| it.safe_at));
+                    row.as_ref().map(Row::safe_at).or(unserved.get(&report.name).map(|it| it.safe_at));
                 let (is_booting, safe_at) =
                     (report.state == State::Booting, known.or(table.asked_at).unwrap_or(now));
                 table.unserved.insert(report.name.clone(), Unserved { is_booting, safe_at });
@@ -158,15 +217,15 @@ impl Changes {
                     listed: listed.clone(),
                     changed: look,
                     is_served: true,
-                    stored: None,
+                    stored: Vec::new(),
                     behind: BTreeMap::new(),
-                    safe_at: table.asked_at.unwrap_or(now),
+                    guess: table.asked_at.unwrap_or(now),
                 });
                 if !row.is_served || (row.listed.generation, row.listed.mark) != (generation, mark) {
                     (row.listed, row.changed, row.is_served) = (listed, look, true);
                 }
-                if row.is_stored() {
-                    row.safe_at = now;
+                if let Some(stored) = row.stored.last_mut().filter(|it| it.mark == mark) {
+                    stored.safe_at = now;
                 }
             } else if row.as_mut().is_some_and(|row| std::mem::take(&mut row.is_served)) {
                 table.shrank = look;

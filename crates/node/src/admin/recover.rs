@@ -47,10 +47,7 @@ impl Recoverer {
         // A crash may have left some there.
         let all = turns.clone().try_acquire_many_owned(Source::AT_ONCE_PER_HOST as u32);
         let (os, leftovers) = (machine.disk.clone(), scratch.clone());
-        tokio::spawn(machine.blocking(move || {
-            clear(&*os, &leftovers);
-            drop(all);
-        }));
+        drop(machine.blocking(move || (clear(&*os, &leftovers), all).0));
         Self { placer, scratch, turns }
     }
 

@@ -37,7 +37,8 @@ pub async fn require_restricted(names: &[String], server: Option<SocketAddr>) ->
         }
     };
     let resolver = builder.build()?;
-    for name in names {
+    // For `*.X`, an authority starts at `X` (RFC 8659, section 3). A DNS wildcard may still answer for the names below that.
+    for name in names.iter().flat_map(|name| [name.as_str()].into_iter().chain(name.strip_prefix("*."))) {
         let records = records_for(&resolver, name)
             .await
             .with_context(|| format!("cannot look up the CAA records of {name}"))?;

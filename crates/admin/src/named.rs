@@ -1,0 +1,111 @@
+//! Which tenant an order means.
+//!
+//! A name passes to a stranger once its tenant is deleted. So an order resolves a name once, and each later step and try
+//! names the head that it found, and with it the id.
+
+use std::{fmt, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use keelbox_chain::{Head, TenantId, TenantName};
+use keelbox_seal::Power;
+
+use crate::{Admin, Code, Coded};
+
+/// For so long after a name has been used again, an order that erases may be a repeat of one for the tenant before.
+const REPEATS_LAST: Duration = Duration::from_secs(86_400);
+
+/// The tenant with this id, or without one whichever has the name now.
+#[derive(Clone, Debug)]
+pub struct Named {
+    pub name: TenantName,
+    pub id: Option<TenantId>,
+}
+
+impl From<&TenantName> for Named {
+    fn from(name: &TenantName) -> Self {
+        Self { name: name.clone(), id: None }
+    }
+}
+
+impl From<&Head> for Named {
+    fn from(head: &Head) -> Self {
+        Self { name: head.descriptor().name.clone(), id: Some(head.tenant()) }
+    }
+}
+
+impl From<&Self> for Named {
+    fn from(named: &Self) -> Self {
+        named.clone()
+    }
+}
+
+impl fmt::Display for Named {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.name.fmt(f)
+    }
+}
+
+pub(crate) fn name_reused(name: &TenantName) -> Coded {
+    Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted, and its name reused"))
+}
+
+impl Admin {
+    /// The newest head of a tenant that there must have been, which may be a tombstone. It does not deny one that the ledger
+    /// has lost.
+    pub async fn last_head(&self, tenant: impl Into<Named>) -> Result<Head> {
+        let tenant = tenant.into();
+        self.head_unless_succeeded(&tenant).await?.with_context(|| name_reused(&tenant.name))
+    }
+
+    /// The head of a tenant that exists.
+    pub async fn head(&self, tenant: impl Into<Named>) -> Result<Head> {
+        let head = self.last_head(tenant).await?;
+        let name = &head.descriptor().name;
+        ensure!(!head.is_deleted(), Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted")));
+        Ok(head)
+    }
+
+    /// [`last_head`](Self::last_head), or `None` if the tenant has been deleted, and a later one has had its name.
+    pub(crate) async fn head_unless_succeeded(&self, Named { name, id }: &Named) -> Result<Option<Head>> {
+        let head = self.any_head(name).await?;
+        let is_meant = |head: &Head| id.is_none_or(|id| id == head.tenant());
+        if let Some(id) = id.filter(|_| head.as_ref().is_some_and(|head| !is_meant(head)))
+            && self.earlier_named(name).await?.contains(&id)
+        {
+            return Ok(None);
+        }
+        let head = head.filter(is_meant);
+        if head.as_ref().is_none_or(Head::is_deleted) {
+            Box::pin(self.require_unknown(name)).await?;
+        }
+        let with_id = id.map(|id| format!(" with the id {id}")).unwrap_or_default();
+        ensure!(
+            head.is_some(),
+            Code::NoSuchTenant.saying(format!("there is no tenant named {name}{with_id}"))
+        );
+        Ok(head)
+    }
+
+    /// Comes before an order that erases the tenant of `head`, and that has only named it.
+    pub async fn require_no_recent_namesake(&self, head: &Head) -> Result<()> {
+        let (name, id) = (&head.descriptor().name, head.tenant());
+        // The ledger does not date a deletion, but the next tenant's creation is later.
+        let age = id.created_after(u64::MAX).map(|created| self.heard_time().saturating_sub(created));
+        if age.is_some_and(|millis| Duration::from_millis(millis) < REPEATS_LAST)
+            && let Some(earlier) = self.earlier_named(name).await?.last()
+        {
+            bail!(Code::Refused.saying(format!(
+                "nothing has changed, since the name {name} was given to another tenant within the last day. The earlier one, \
+                 {earlier}, is deleted, and the new one is {id}. Say which you mean with --id, or `id` in the API"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Those that had the name before its last tenant, oldest first.
+    async fn earlier_named(&self, name: &TenantName) -> Result<Vec<TenantId>> {
+        self.require(Power::Look).context("cannot tell who has had the name; give --id")?;
+        let all = self.forerunners(self.ledger.group_of(name)).await?;
+        Ok(all.into_iter().filter(|it| it.name == *name).map(|it| it.tenant).collect())
+    }
+}

@@ -1,0 +1,136 @@
+"""A name passes to a stranger once its tenant is deleted, and no order for the one acts on the other."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+from api import Reply
+from archives import Archive, tenant_in
+from lab import Lab, Labs
+from test_api import checked, serve
+from test_archive_drill import recover_all
+from test_archive_recoveries import lose
+from waiting import eventually
+
+
+def give_away(lab: Lab, name: str, *flags: str) -> str:
+    """Deletes the tenant, has a stranger take its name and write, and gives the first one's id."""
+    earlier = lab.id_of(name)
+    lab.admin("tenant", "delete", name, "--yes", *flags)
+    stranger = tenant_in(lab.admin("tenant", "create", name, "--host=host-0", "--json"))
+    lab.insist(stranger, "SET", "key", "the stranger's")
+    return earlier
+
+
+@pytest.mark.bug("B3007")
+def test_a_repeated_deletion_spares_the_names_next_tenant(labs: Labs) -> None:
+    api = serve(lab := labs.start(hosts=1))
+    earlier, later = give_away(lab, name := lab.tenants[0].name), lab.id_of(name)
+    path, delete = f"/v1/tenants/{name}", ("tenant", "delete", name, "--yes")
+    refusal = checked(api, "DELETE", path)
+    assert refusal.code == (409, "refused") and earlier in str(refusal.body) and later in str(refusal.body)
+    assert later in lab.operate(*delete).stderr
+    assert checked(api, "DELETE", path, {"id": earlier}).status == 200
+    lab.admin(*delete, "--id", earlier)
+    assert checked(api, "DELETE", path, {"id": "0" * 32}).code == (404, "no_such_tenant")
+    assert lab.id_of(name) == later
+    for which in {"id": later}, None:
+        assert checked(api, "DELETE", path, which).status == 200
+    assert not lab.status()["tenants"]
+
+
+@pytest.mark.bug("B3007")
+def test_no_order_with_an_id_acts_on_another_tenant(labs: Labs) -> None:
+    api = serve(lab := labs.start(hosts=1))
+    earlier, later = give_away(lab, name := lab.tenants[0].name), lab.id_of(name)
+    commands = [
+        *(f"tenant {it} {name}" for it in ["show", "rotate-secret", "rekey", "suspend", "resume"]),
+        f"tenant set-quota {name} 1GiB",
+        f"tenant set-limits {name} --connections=9",
+        f"tenant credential add {name} web",
+        f"tenant credential list {name}",
+        f"tenant credential revoke {name} web",
+        f"tenant move {name} --to=host-0",
+        f"tenant backup {name} --out={labs.folder}/backup",
+        f"tenant clone {name} --as=copy",
+        f"tenant auditor {name} --out={labs.folder}/auditor",
+        f"audit {name}",
+    ]
+    for command in commands:
+        assert "its name reused" in lab.operate(*command.split(), "--id", earlier).stderr, command
+        lab.admin(*command.split(), "--id", later)
+    requests: list[tuple[str, str, dict[str, object]]] = [
+        *(("GET", it, {}) for it in ["", "/credentials", "/audit"]),
+        *(("POST", it, {}) for it in ["/rotate-secret", "/suspend", "/resume"]),
+        ("PUT", "/quota", {"quota_bytes": 1 << 30}),
+        ("PATCH", "/limits", {"connections": 9}),
+        ("POST", "/credentials", {"label": "web"}),
+        ("DELETE", "/credentials/web", {}),
+        ("POST", "/move", {"host": "host-0"}),
+        ("POST", "/clone", {"name": "other"}),
+    ]
+    for method, tail, fields in requests:
+        for meant, statuses in (earlier, {404}), (later, {200, 201, 204}):
+            query, body = (f"?id={meant}", None) if method == "GET" else ("", fields | {"id": meant})
+            assert checked(api, method, f"/v1/tenants/{name}{tail}{query}", body).status in statuses, tail
+
+
+@pytest.mark.bug("B3008")
+def test_a_clone_that_is_held_up_does_not_copy_the_next_tenant_of_its_sources_name(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2, tenants=0)
+    lab.admin("tenant", "create", "shop", "--host=host-0")
+    lab.pause("host-1")
+    with ThreadPoolExecutor() as pool:
+        flags = "--as=copy", "--host=host-1", f"--attempts={(attempts := labs.folder / 'attempts')}"
+        clone = pool.submit(lab.operate, "tenant", "clone", "shop", *flags, "--timeout=90s")
+        eventually("it has begun a try", attempts.exists)
+        give_away(lab, "shop")
+        lab.kill("host-1")
+        lab.start("host-1")
+        assert "has been deleted" in clone.result().stderr
+    assert [it["name"] for it in lab.status()["tenants"]] == ["shop"]
+
+
+@pytest.mark.bug("B3009")
+def test_a_deletion_that_writes_to_an_archive_leaves_its_note_there(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once("--every=1day")
+    give_away(lab, lab.tenants[0].name, "--archive", archive.url)
+    assert recover_all(lose(labs, archive)) == []
+
+
+@pytest.mark.bug("B3010")
+def test_forgetting_does_not_guess_a_tenant_while_the_fleet_cannot_be_asked(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
+    earlier = give_away(lab, name := lab.tenants[0].name, "--archive", archive.url)
+    forget = "archive", "forget", name, "--yes"
+    assert "cannot ask the fleet" in archive.failure(*forget, "--config=mistyped.toml")
+    with lab.paused(*list(lab.replicas)[:2]):
+        assert "cannot ask the fleet" in archive.failure(*forget, "--timeout=1s")
+    assert {it["id"] for it in archive.listed(name)} == {earlier}
+    archive.command(*forget, "--id", earlier)
+    archive.once()
+    assert earlier in archive.failure(*forget), "a repeat erases the stranger"
+
+
+@pytest.mark.bug("B2401")
+def test_sign_ups_that_overlap_on_a_distant_ledger_all_find_their_tenant(labs: Labs) -> None:
+    """Some repeat reads the tombstone before the tenant is made, and its key's mark after."""
+    api = serve(lab := labs.start(hosts=1, tenants=0, rtt="30ms"))
+
+    def repeat(name: str, turn: int) -> Reply:
+        with closing(links[turn]) as link:
+            time.sleep(0.003 * turn)
+            return api.call("POST", "/v1/tenants", {"name": name}, {"Idempotency-Key": "key"}, link)
+
+    for name in "abcde":
+        lab.admin("tenant", "create", name)
+        lab.admin("tenant", "delete", name, "--yes")
+        links = [api.connect() for _ in range(60)]
+        for link in links:
+            link.connect()
+        with ThreadPoolExecutor(len(links)) as pool:
+            replies = list(pool.map(repeat, [name] * len(links), range(len(links))))
+        assert not [it.body for it in replies if it.status != 201]
+        assert len({json.dumps(it.body) for it in replies}) == 1
