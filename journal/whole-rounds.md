@@ -12,6 +12,8 @@ The listing comes first because a tenant that is made in between would otherwise
 
 A shard then keeps, for each tenant that it lacks, the time up to which it has that one. The earliest is what it claims.
 
+My first version made no round whole while a group could not be listed. An old fault test refuted that, in which only the archiver is cut off from a group. The hosts' word now does for that group, if all answer and each serves one of its tenants.
+
 ## What was rejected
 
 None of these was built or timed.

@@ -42,7 +42,9 @@ def test_every_operation_works_as_the_document_says(labs: Labs) -> None:
 
     def do(method: str, path: str, body: object = None) -> Any:
         template = openapi.template_of(method, path)
-        openapi.check(body, openapi.body_schema(openapi.OPERATIONS[template]), "the request")
+        operation = openapi.OPERATIONS[template]
+        fields = {} if body is None and "requestBody" in operation else body
+        openapi.check(fields, openapi.body_schema(operation), "the request")
         reply = checked(api, method, path, body)
         assert reply.status < 300, reply.body
         tried.add(template)

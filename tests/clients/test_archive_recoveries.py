@@ -116,7 +116,7 @@ def test_no_tenant_is_recovered_while_a_revoked_operator_could_get_in(labs: Labs
     assert archive.start("--once").wait() == 0
     new, recover = (
         lose(labs, archive, is_new=False),
-        ["tenant", "recover", archive.lab.tenants[0].name, "--as=back"],
+        ["tenant", "recover", archive.lab.tenants[0].name, "--as=back", "--same-ledger"],
     )
     assert "keelbox admin revoke admin" in new.failure(*recover)
     assert not names(new.lab)
@@ -132,7 +132,7 @@ def test_an_operator_of_the_authority_can_be_revoked_in_a_recovered_fleet(labs: 
         "admin", "issue", "rescue", "--role=operator", f"--out={labs.folder}/rescue.toml", "--by-authority"
     )
     archive.once()
-    (new := lose(labs, archive, is_new=False)).command("tenant", "recover", lab.tenants[0].name, "--as=back")
+    (new := lose(labs, archive, is_new=False)).recover(lab.tenants[0].name, "back", "--same-ledger")
     assert "rescue" in new.lab.admin("admin", "list")
     new.lab.admin("admin", "revoke", "rescue")
 
@@ -229,7 +229,7 @@ def test_a_name_whose_last_tenant_has_no_point_does_not_mean_the_one_before(
     lab.admin("tenant", "delete", first.name, "--yes", "--skip-archive")
     lab.admin("tenant", "create", first.name)
     if is_deleted:
-        lab.admin("tenant", "delete", first.name, "--yes", "--skip-archive")
+        lab.admin("tenant", "delete", first.name, "--yes", "--skip-archive", "--id", lab.id_of(first.name))
     assert "has no point" in archive.failure("tenant", "recover", first.name, "--as=back")
     assert "has no point" in archive.failure("tenant", "recover", first.name, "--as=back", "--at=now")
     back = archive.recover(first.name, "back", "--at=now", "--id", listed["id"])

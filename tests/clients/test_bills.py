@@ -57,7 +57,7 @@ def test_a_last_bill_outlasts_the_reuse_of_its_name(labs: Labs) -> None:
         *earlier, newest = json.loads(lab.admin("usage", "--json"))["tenants"]
         assert earlier == last_bills, "an earlier customer's bill has vanished"
         assert not newest["deleted"] and size < newest["received_bytes"] < size + 1000
-        lab.admin("tenant", "delete", "shop", "--yes")
+        lab.admin("tenant", "delete", "shop", "--yes", "--id", newest["id"])
         last_bills = json.loads(lab.admin("usage", "--json"))["tenants"]
     # A reader with no past finds them too, in a ledger that has read its disks again.
     lab.stop(*lab.nodes)

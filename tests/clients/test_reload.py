@@ -237,3 +237,16 @@ def test_a_successor_is_not_reloaded_while_the_old_process_may_take_the_host_bac
         within(8, lambda: lab.log(host).count("has taken over") == 2)
     [lab.nodes[host]["pid"]] = eventually("one is left", lambda: len(left := running()) == 1 and left or None)
     assert lab.insist(tenant, "GET", "key") == b"kept"
+
+
+@pytest.mark.bug("B3140")
+def test_a_successor_leaves_what_is_being_unpacked_until_it_has_taken_over(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    unpacked = [lab.disk("host-0") / it / "theirs" for it in ("recovering", "restoring")]
+    for folder in unpacked:
+        folder.mkdir(parents=True)
+    # It cannot take over without the ledger.
+    with lab.paused(*lab.replicas):
+        lab.reload("host-0")
+        assert not within(3, lambda: not all(it.exists() for it in unpacked))
+    eventually("they are removed", lambda: not any(it.exists() for it in unpacked))

@@ -3,6 +3,8 @@
 //! An administrator's file and each host's bundle have the number of the day on which `keelbox init` wrote them. A host may
 //! keep an old bundle on purpose, so its word counts only if its bundle is the newer.
 
+use anyhow::Result;
+use futures::future::join_all;
 use keelbox_enclave::admin::{Order, Outcome};
 use keelbox_seal::Edition;
 
@@ -17,6 +19,14 @@ impl Admin {
 
     pub(crate) fn copies(&self) -> Option<usize> {
         self.copies.lock().map(|(_, copies)| copies)
+    }
+
+    /// Whether a running host's bundle is from a later fleet file than this `edition`.
+    pub async fn has_later_edition(&self, edition: Edition) -> Result<bool> {
+        let hosts = self.heard_hosts().await?;
+        let answers =
+            join_all(Vec::from_iter(hosts.iter().map(|it| self.order(it, Order::Copies, QUESTION)))).await;
+        Ok(answers.iter().any(|it| matches!(it, Ok(Outcome::Copies(theirs, _)) if *theirs > edition)))
     }
 
     /// Takes the number of the host's bundle, if that is the newer. Nothing is asked if it has `said` the same.

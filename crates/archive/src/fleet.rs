@@ -67,6 +67,11 @@ impl Fleet {
         served
     }
 
+    /// Whether each host serves some tenant that is `chosen`.
+    pub fn all_serve(&self, chosen: impl Fn(&TenantName) -> bool) -> bool {
+        self.0.values().all(|host| host.tenants.keys().any(&chosen))
+    }
+
     /// The process of each host that has answered.
     pub fn runs(&self) -> BTreeMap<HostName, RunId> {
         self.0.values().filter_map(|host| Some((host.place.host.clone(), host.cursor?.run))).collect()

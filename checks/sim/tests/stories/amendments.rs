@@ -64,7 +64,7 @@ fn a_tenant_that_the_ledger_loses_is_not_called_deleted() {
         assert_fails(
             fleet,
             |admin, _| async move { admin.create(&"late".parse()?, 1 << 30, None).await.map(drop) },
-            |admin, _| async move { admin.suspend_tenant(&"late".parse()?).await },
+            |admin, _| async move { admin.suspend_tenant(&"late".parse::<keelbox_chain::TenantName>()?).await },
         )
     });
 }

@@ -126,9 +126,14 @@ impl Admin {
         times.max().unwrap_or_default().as_millis()
     }
 
-    /// As [`heads`](Self::heads), in any order, with only a page in memory. Each page gets at most `patience`.
-    pub async fn visit_heads_within(&self, patience: Duration, mut visit: impl FnMut(Head)) -> Result<()> {
-        for group in 0..self.ledger.groups() {
+    /// As [`heads`](Self::heads), of these `groups` and in any order, with only a page in memory. Each page gets at most `patience`.
+    pub async fn visit_heads_within(
+        &self,
+        patience: Duration,
+        groups: Vec<usize>,
+        mut visit: impl FnMut(Head),
+    ) -> Result<()> {
+        for group in groups {
             self.visit_heads_in(group, patience.min(self.patience), &mut visit).await?;
         }
         Ok(())

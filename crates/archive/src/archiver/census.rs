@@ -22,7 +22,7 @@ pub(super) struct Census {
 }
 
 impl Archiver<'_> {
-    /// This archiver's living tenants, unless the last census makes the list needless. It comes before the hosts are asked.
+    /// This archiver's living tenants in the groups that answer, unless the last census makes the list needless. It comes before the hosts are asked.
     pub(super) async fn list_if_due(&self, registers: &Registers, now: u64) -> Result<Option<BTreeSet<Key>>> {
         // A host may come and go between two rounds, and a new leader then does not list it.
         let is_fresh =
@@ -30,13 +30,14 @@ impl Archiver<'_> {
         if self.census.as_ref().is_some_and(is_fresh) {
             return Ok(None);
         }
-        ensure!(registers.silent.is_empty(), "a group of the ledger does not answer");
         let mut living = BTreeSet::new();
         let note = |head: Head| {
             let name = &head.descriptor().name;
             living.extend((!head.is_deleted() && self.tends(name)).then(|| (name.clone(), head.tenant())));
         };
-        self.admin.visit_heads_within(self.fate_patience, note).await?;
+        self.admin
+            .visit_heads_within(self.fate_patience, registers.heard.keys().copied().collect(), note)
+            .await?;
         Ok(Some(living))
     }
 
@@ -51,6 +52,13 @@ impl Archiver<'_> {
         let (expected, kept) = tokio::try_join!(self.admin.hosts_to_hear(registers), self.fleet.unserved())
             .context("cannot tell which tenants are not served")?;
         let have_all_answered = expected.iter().all(|host| runs.contains_key(host));
+        let unlisted = if listed.is_some() { &registers.silent[..] } else { &[] };
+        for &group in unlisted {
+            // A host that serves one of a group's tenants has reached that group, and so knows which are its own.
+            let is_vouched_for =
+                have_all_answered && self.fleet.all_serve(|it| self.admin.ledger_group_of(it) == group);
+            ensure!(is_vouched_for, "cannot list the tenants of ledger group {group}");
+        }
         let listed_at = match before.filter(|it| it.runs == runs && have_all_answered) {
             _ if listed.is_some() => now,
             Some(before) => before.listed_at,
@@ -63,7 +71,8 @@ impl Archiver<'_> {
         let kept = kept.await?.into_iter().filter(|(_, fate)| !matches!(fate, Fate::Deleted));
         let mut unserved = BTreeSet::from_iter(listed.into_iter().flatten().filter(is_unserved));
         unserved.extend(kept.map(|(key, _)| key));
-        self.census = (unserved.is_empty() && have_all_answered).then_some(Census { runs, listed_at });
+        self.census = (unserved.is_empty() && have_all_answered && unlisted.is_empty())
+            .then_some(Census { runs, listed_at });
         Ok(Some(unserved))
     }
 }

@@ -32,7 +32,7 @@ impl Archiver<'_> {
                 owed.insert((name.clone(), head.tenant()), Mark::new(&head, head.version()));
             }
         };
-        self.admin.visit_heads_within(patience, note).await?;
+        self.admin.visit_heads_within(patience, self.admin.ledger_groups(), note).await?;
         let (all, mut is_first) = (owed.clone(), true);
         loop {
             // The first round takes later writes too, so that it can count as a whole one.

@@ -94,6 +94,14 @@ pub async fn may_stop(admin: &Admin, access: &Access, name: &str) -> Result<Resu
 
 /// Whether all the zone's hosts and replicas can be stopped at once.
 async fn may_stop_zone(admin: &Admin, access: &Access, zone: &str) -> Result<Result<(), String>> {
+    // Only the file says which zone a replica is in.
+    if admin.has_later_edition(access.edition).await? {
+        bail!(Code::Refused.saying(format!(
+            "{} is older than the fleet, and may have its replicas' zones wrong; give it all but the credential of the \
+             admin.toml that `keelbox init` wrote last, or ask about each node",
+            access.path.display()
+        )));
+    }
     let is_in_zone = |node: &&Node| node.zone.as_deref() == Some(zone);
     let (replicas, mut hosts) =
         (Vec::from_iter(access.replicas.iter().filter(is_in_zone)), admin.hosts_in(zone).await?);

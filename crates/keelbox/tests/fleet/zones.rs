@@ -46,6 +46,11 @@ fn every_tenant_has_a_copy_in_each_zone_from_its_creation() {
     run("can-stop --zone Rack-A --wait").ok();
     run("can-stop --zone rack-z").fails_with("no node is in a zone named");
     run("can-stop --zone rack-c").fails_with("group 0 has no majority without it");
+    // B3143
+    let file = fs::read_to_string(dir.join("out/admin.toml")).unwrap();
+    let older = file.lines().filter(|line| !line.starts_with("# Edition") && !line.starts_with("zone"));
+    fs::write(dir.join("older.toml"), Vec::from_iter(older).join("\n")).unwrap();
+    run("can-stop --zone rack-c --config older.toml").fails_with("older than the fleet");
     running.drain(1..3);
     run("can-stop --zone rack-b").fails_with("which does not answer");
 }

@@ -17,6 +17,7 @@ mod recover;
 mod reservation;
 mod restore;
 mod roster;
+mod scratch;
 mod unpack;
 
 use std::{path::Path, sync::Arc};

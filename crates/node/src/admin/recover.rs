@@ -3,13 +3,9 @@
 //! It needs only the source's key, which the administrator has had lent to this host, and does not touch the source. The new id is reserved first. The creation is sent last,
 //! and already names the whole version. So there is either a tenant with all its data, or none and in the end no file.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{path::Path, sync::Arc, time::Duration};
 
-use keelbox_chain::{Digest, Head, Record, TenantId};
+use keelbox_chain::{Digest, Head, Record};
 use keelbox_enclave::{
     Env, Error,
     admin::{Creation, RestoreOrder, Source},
@@ -25,7 +21,8 @@ use super::{
     create::{admit, until_writable},
     link_failed,
     reservation::Reservation,
-    unpack::{Placed, clear, next, unpack},
+    scratch::Scratch,
+    unpack::{Placed, next, unpack},
     unsealable,
 };
 
@@ -35,24 +32,18 @@ const DRAIN_QUESTION: Duration = Duration::from_secs(2);
 
 pub(super) struct Recoverer {
     placer: Placer,
-    /// Each recovery unpacks in a folder of its own below this.
-    scratch: PathBuf,
-    turns: Arc<Semaphore>,
+    scratch: Scratch,
+    turns: Semaphore,
 }
 
 impl Recoverer {
     pub fn new(placer: Placer, disk: &Path) -> Self {
-        let (machine, scratch) = (placer.enclave().machine(), disk.join("recovering"));
-        let turns = Arc::new(Semaphore::new(Source::AT_ONCE_PER_HOST));
-        // A crash may have left some there.
-        let all = turns.clone().try_acquire_many_owned(Source::AT_ONCE_PER_HOST as u32);
-        let (os, leftovers) = (machine.disk.clone(), scratch.clone());
-        drop(machine.blocking(move || (clear(&*os, &leftovers), all).0));
-        Self { placer, scratch, turns }
+        let scratch = Scratch::new(placer.enclave(), disk.join("recovering"));
+        Self { placer, scratch, turns: Semaphore::new(Source::AT_ONCE_PER_HOST) }
     }
 
     pub async fn serve(self: Arc<Self>, caller: Caller, link: Link) {
-        let ((mut replies, mut orders), machine) = (link.split(), self.placer.enclave().machine());
+        let (mut replies, mut orders) = link.split();
         let (order, mark) = match next(&mut orders).await {
             Ok(RestoreOrder::Recover(order)) => (order, None),
             Ok(RestoreOrder::RecoverOnce(order, request)) => (order, Some(request.mark(&caller.peer.name))),
@@ -63,10 +54,9 @@ impl Recoverer {
                 replies.send(&Err(Error::try_again("too many recoveries are under way there"))).await,
             );
         };
-        let (scratch, disk) =
-            (self.scratch.join(TenantId(machine.random()).to_string()), machine.disk.clone());
+        let scratch = self.scratch.folder();
         let outcome = self.recover(&caller, &order, mark, &scratch, &mut replies, &mut orders).await;
-        let _ = tokio::join!(machine.blocking(move || clear(&*disk, &scratch)), replies.send(&outcome));
+        let _ = tokio::join!(self.scratch.remove(scratch), replies.send(&outcome));
         drop(turn);
     }
 

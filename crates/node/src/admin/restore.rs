@@ -4,7 +4,7 @@
 //! Until it lands nothing has changed, and once it has, that head is gone, so the authorisation cannot be used again.
 
 use std::{
-    path::{Path, PathBuf},
+    path::Path,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -18,7 +18,8 @@ use tokio::{
 
 use super::{
     Caller, link_failed,
-    unpack::{Placed, clear, next, unpack},
+    scratch::Scratch,
+    unpack::{Placed, next, unpack},
     unsealable,
 };
 use keelbox_enclave::{
@@ -33,8 +34,8 @@ const TURN_WAIT: Duration = Duration::from_secs(5);
 pub(super) struct Restorer {
     enclave: Enclave,
     placer: Placer,
-    /// Where backups are unpacked, one at a time.
-    scratch: Arc<Mutex<PathBuf>>,
+    /// Backups are unpacked one at a time.
+    scratch: Mutex<Scratch>,
     /// The tenant that is being restored.
     tenant: RwLock<Weak<TenantId>>,
 }
@@ -42,11 +43,7 @@ pub(super) struct Restorer {
 impl Restorer {
     pub fn new(placer: Placer, disk: &Path) -> Self {
         let enclave = placer.enclave().clone();
-        let scratch = Arc::new(Mutex::new(disk.join("restoring")));
-        // A crash may have left a backup there.
-        let (leftovers, os) =
-            (scratch.clone().try_lock_owned().expect("it is new"), enclave.machine().disk.clone());
-        drop(enclave.machine().blocking(move || clear(&*os, &leftovers)));
+        let scratch = Mutex::new(Scratch::new(&enclave, disk.join("restoring")));
         Self { enclave, placer, scratch, tenant: RwLock::default() }
     }
 
@@ -58,7 +55,7 @@ impl Restorer {
 
     pub async fn serve(self: Arc<Self>, caller: Caller, link: Link) {
         let (mut replies, mut orders) = link.split();
-        let scratch = match timeout(TURN_WAIT, self.scratch.clone().lock_owned()).await {
+        let scratch = match timeout(TURN_WAIT, self.scratch.lock()).await {
             Ok(scratch) => scratch,
             Err(_) => {
                 // Closing on an unread order could reset the link ahead of the answer.
@@ -66,9 +63,11 @@ impl Restorer {
                 return drop(replies.send(&Err(under_way())).await);
             }
         };
-        let outcome = self.restore(&caller, &scratch, &mut replies, &mut orders).await;
-        let disk = self.enclave.machine().disk.clone();
-        let _ = self.enclave.machine().blocking(move || clear(&*disk, &scratch)).await;
+        let folder = scratch.folder();
+        let outcome = self.restore(&caller, &folder, &mut replies, &mut orders).await;
+        let _ = scratch.remove(folder).await;
+        let _ = scratch.remove_parent_if_empty().await;
+        drop(scratch);
         if let Ok(dated) = outcome {
             // A local file that is changed after the restore must be newer than its object.
             sleep_until(dated).await;

@@ -3,12 +3,11 @@
 //! They are unpacked in a scratch folder, opened against their signed version, and copied into fresh segments, here and
 //! on one mirror.
 
-use std::{io, path::Path, sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::join_all, stream};
 use keelbox_chain::{Descriptor, Extent, Head, Version};
 use keelbox_enclave::{Env, Error, admin::RestoreOrder, files::restored_date};
-use keelbox_machine::Disk;
 use keelbox_placement::Placer;
 use keelbox_region::{Copying, Error as RegionError, Folder, Opened, Store};
 use keelbox_seal::TenantKey;
@@ -119,15 +118,6 @@ pub(super) async fn next(orders: &mut Receiver<RestoreOrder>) -> Result<RestoreO
         .await
         .unwrap_or_else(|stalled| Err(stalled.into()))
         .map_err(link_failed)
-}
-
-/// Removes a file, or a folder with all that it holds.
-pub(super) fn clear(disk: &dyn Disk, path: &Path) -> io::Result<()> {
-    // Removing comes first, so that a link is never followed.
-    disk.remove(path).or_else(|_| {
-        disk.list(path)?.iter().try_for_each(|name| clear(disk, &path.join(name)))?;
-        disk.remove_dir(path)
-    })
 }
 
 fn unusable(error: RegionError) -> Error {
