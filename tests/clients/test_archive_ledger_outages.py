@@ -102,12 +102,10 @@ def test_a_recovery_does_not_take_an_old_copy_while_the_group_that_knows_is_down
     eventually("it has stored them", lambda: "has every write" in lab.admin("status"))
     archiver.kill()
     lab.kill(*second)
-    name = next(it["name"] for it in lab.status()["tenants"] if not it["reason"])
-    assert "may know of later points" in old.failure("tenant", "recover", name, "--as=back")
-    assert (
-        "may know of later points"
-        not in archive.attempt("tenant", "recover", name, "--as=back", "--timeout=3s").stderr
-    )
+    name, free, *_ = (it["name"] for it in lab.status()["tenants"] if not it["reason"])
+    lab.admin("tenant", "delete", free, "--yes", "--skip-archive")
+    assert "may know of later points" in old.failure("tenant", "recover", name, "--as", free)
+    assert lab.insist(archive.recover(name, free), "GET", "key") == b"value"
 
 
 @pytest.mark.bug("B894")

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import count
 from pathlib import Path
@@ -246,7 +247,8 @@ def test_a_successor_leaves_what_is_being_unpacked_until_it_has_taken_over(labs:
     for folder in unpacked:
         folder.mkdir(parents=True)
     # It cannot take over without the ledger.
-    with lab.paused(*lab.replicas):
-        lab.reload("host-0")
+    with ThreadPoolExecutor() as pool, lab.paused(*lab.replicas):
+        reloaded = pool.submit(lab.reload, "host-0")
         assert not within(3, lambda: not all(it.exists() for it in unpacked))
+    reloaded.result()
     eventually("they are removed", lambda: not any(it.exists() for it in unpacked))
