@@ -142,6 +142,11 @@ class Lab(Fleet):
                 )
             node["pid"] = Pid(self.processes[name].pid)
 
+    def start_with_proxies_to_the_ledger(self, *hosts: str) -> list[Proxy]:
+        ways = {replica: self.proxy(self.address(replica, "peers")) for replica in self.replicas}
+        self.start(*hosts, flags=[f"--via={to}=127.0.0.1:{way.address[1]}" for to, way in ways.items()])
+        return list(ways.values())
+
     def _thaw(self) -> None:
         for disk in self.disks.values():
             disk.thaw()

@@ -1,5 +1,6 @@
 """A DNS server on loopback that knows only CAA records and aliases, and asks nobody else."""
 
+import errno
 import socket
 import struct
 import threading
@@ -17,6 +18,21 @@ def record(name: str, kind: int, data: bytes) -> bytes:
     return encode(name) + struct.pack(">HHIH", kind, 1, 0, len(data)) + data
 
 
+def bind_both() -> tuple[socket.socket, socket.socket]:
+    """TCP and UDP at one port. Linux picks a port that is free for TCP, whoever has it for UDP."""
+    udp = socket.socket(type=socket.SOCK_DGRAM)
+    while True:
+        tcp = socket.socket()
+        tcp.bind(("127.0.0.1", 0))
+        try:
+            udp.bind(tcp.getsockname())
+            return tcp, udp
+        except OSError as error:
+            tcp.close()
+            if error.errno != errno.EADDRINUSE:
+                raise
+
+
 class MockDns:
     def __init__(self) -> None:
         # For each name, its records as "tag value".
@@ -26,9 +42,7 @@ class MockDns:
         # For these it only names another server, as the server of a parent zone does.
         self.delegated: set[str] = set()
         # A client that falls back to TCP must meet no stranger at this port.
-        self._tcp, self._udp = socket.socket(), socket.socket(type=socket.SOCK_DGRAM)
-        self._tcp.bind(("127.0.0.1", 0))
-        self._udp.bind(self._tcp.getsockname())
+        self._tcp, self._udp = bind_both()
         self.address = "{}:{}".format(*self._udp.getsockname())
         threading.Thread(target=self._serve, daemon=True).start()
 

@@ -1,6 +1,5 @@
 """Runs programs under `keelbox run`, as a user would."""
 
-import functools
 import os
 import platform
 import pty
@@ -122,7 +121,6 @@ def is_silent(stream: IO[bytes] | socket.socket | None, seconds: float = 0) -> b
 def eventually(attempt: Callable[[], T]) -> T:
     """Waits for a result that is true, and takes a refused connection for "not yet"."""
 
-    @functools.wraps(attempt)
     def unless_refused() -> T | None:
         with suppress(ConnectionRefusedError):
             return attempt()

@@ -23,7 +23,7 @@ def test_a_drain_says_at_once_that_no_host_has_room(labs: Labs, copies: int) -> 
         lab.insist(tenant, "SET", number, random.randbytes(MIB))
     # That is not full, but a copy must leave a part of the disk free.
     disk.fill(leave=100 * MIB)
-    eventually("the spare has noticed", lambda: lab.metric(spare, "keelbox_disk_free_bytes") <= 100 * MIB)
+    eventually("the spare has noticed", lambda: 0 < lab.metric(spare, "keelbox_disk_free_bytes") <= 100 * MIB)
     lab.admin("host", "resume", spare)
     ran = lab.operate("host", "drain", "host-0", "--timeout=3s")
     assert ran.returncode == 1 and "no host has room for acme" in ran.stderr, ran.stderr

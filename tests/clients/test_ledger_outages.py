@@ -185,14 +185,13 @@ class CutAtPause(threading.Event):
 def test_a_tenant_is_served_if_the_leader_is_lost_just_before_its_fence(labs: Labs, target: str) -> None:
     lab = labs.start("--ledger-groups=1")
     tenant, links = via(lab.tenants[0], "host-0"), Links(lab)
-    proxies = {name: lab.proxy(lab.address(name, "peers")) for name in lab.replicas}
     lab.kill(*lab.hosts)
-    lab.start(*lab.hosts, flags=[f"--via={name}=127.0.0.1:{it.address[1]}" for name, it in proxies.items()])
+    proxies = lab.start_with_proxies_to_the_ledger(*lab.hosts)
     lab.insist(tenant, "SET", "before", 1)
     lab.move(tenant, "host-0")
     lab.settle()
     gate = CutAtPause(lab, links, "host-0")
-    for proxy in proxies.values():
+    for proxy in proxies:
         proxy.asking = gate
     lab.spawn(KEELBOX, "--config", lab.cluster["admin_config"], "tenant", "move", tenant.name, "--to", target)
     eventually("the tenant is paused", gate.is_set)

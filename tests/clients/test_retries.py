@@ -5,8 +5,9 @@ import json
 import signal
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -15,63 +16,88 @@ import pytest
 import redis
 from botocore.exceptions import ClientError
 from fleet import Fleet, Tenant, running
-from lab import Labs
+from lab import Labs, via
 from raw import Raw
 from retrying import LikeGoRedis, Restarts, balancer, ioredis, paused, redis_py, word_of
 from s3 import BUCKET, NO_RETRIES, Store
 from waiting import within
 
 
+def write_through(outage: AbstractContextManager[None], fleet: Fleet) -> set[tuple[str, object]]:
+    """Each kind of client adds 1 to its own key meanwhile. Gives their answers, with the keys' values."""
+    tenant, calls = fleet.tenants[0], dict[str, Callable[[], str]]()
+
+    def by_redis_py(client: Any, key: str, is_pipelined: bool) -> str:
+        try:
+            client.pipeline(transaction=False).get(key).incr(key).execute() if is_pipelined else client.incr(
+                key
+            )
+        except redis.RedisError as error:
+            return word_of(error)
+        return "OK"
+
+    def by_go_rules(client: LikeGoRedis, key: str, is_pipelined: bool) -> str:
+        reply = client.pipeline(*[("GET", key)][:is_pipelined], ("INCR", key))[-1]
+        return reply[1:].split()[0].decode() if reply.startswith(b"-") else "OK"
+
+    for relayed, is_pipelined in itertools.product([False, True], repeat=2):
+        port, name = fleet.port(tenant, relayed=relayed), f"{relayed=} {is_pipelined=}"
+        python, go = redis_py(fleet, tenant, port), LikeGoRedis(fleet, tenant, port)
+        assert python.ping() and go.pipeline(("PING",)) == [b"+PONG\r\n"]
+        calls[f"py {name}"] = partial(by_redis_py, python, f"py {name}", is_pipelined)
+        calls[f"go {name}"] = partial(by_go_rules, go, f"go {name}", is_pipelined)
+
+    def timed(call: Callable[[], str]) -> str:
+        began, word = time.monotonic(), call()
+        assert time.monotonic() - began < 5, "the client's time-out has passed, so it has sent it again"
+        return word
+
+    # This write is the first to meet the pause in its tenant, so its anchor is sent.
+    store = Store.with_bucket(fleet, fleet.tenants[1])
+    store.s3.put_object(Bucket=BUCKET, Key="warm", Body=b"")
+    with ThreadPoolExecutor(len(calls) + 1) as threads, outage:
+        told = {key: threads.submit(timed, call) for key, call in calls.items()}
+        put = threads.submit(store.s3.put_object, Bucket=BUCKET, Key="once", Body=b"x", IfNoneMatch="*")
+        time.sleep(7)
+
+    reader = fleet.redis(tenant)
+    while not Raw.stranger(fleet, tenant).call("AUTH", tenant.name, tenant.secret).startswith(b"+"):
+        time.sleep(0.1)
+    outcomes = {key: (told[key].result(), reader.get(key)) for key in calls}
+    allowed = {("OK", b"1"), ("UNKNOWN", b"1"), ("UNKNOWN", None), ("TRYAGAIN", None)}
+    assert set(outcomes.values()) <= allowed, outcomes
+
+    # The S3 page's rule: an error that came after a retry proves nothing.
+    if isinstance(error := put.exception(), ClientError):
+        listed = Store(fleet, fleet.tenants[1], config=NO_RETRIES).s3.list_objects_v2(Bucket=BUCKET)
+        assert error.response["ResponseMetadata"]["RetryAttempts"] > 0 or listed["KeyCount"] == 1
+    return set(outcomes.values())
+
+
 def test_a_paused_ledger_makes_no_write_apply_twice(tmp_path: Path) -> None:
     with running(tmp_path, "--hosts", "3", "--tenants", "2") as fleet:
-        tenant, calls = fleet.tenants[0], dict[str, Callable[[], str]]()
+        outcomes = write_through(paused(fleet.cluster["ledger"]), fleet)
+    # It need not take effect, since a witness ignores what waits on a link that its host has closed.
+    assert any(word == "UNKNOWN" for word, _ in outcomes), "no write was under way"
 
-        def by_redis_py(client: Any, key: str, is_pipelined: bool) -> str:
-            try:
-                client.pipeline(transaction=False).get(key).incr(
-                    key
-                ).execute() if is_pipelined else client.incr(key)
-            except redis.RedisError as error:
-                return word_of(error)
-            return "OK"
 
-        def by_go_rules(client: LikeGoRedis, key: str, is_pipelined: bool) -> str:
-            reply = client.pipeline(*[("GET", key)][:is_pipelined], ("INCR", key))[-1]
-            return reply[1:].split()[0].decode() if reply.startswith(b"-") else "OK"
+def test_a_ledger_whose_answers_are_held_back_makes_no_write_apply_twice(labs: Labs) -> None:
+    lab = labs.start(tenants=2)
+    lab.kill(*lab.hosts)
+    ways = lab.start_with_proxies_to_the_ledger(*lab.hosts)
+    lab.settle()
+    lab.tenants = [via(it, lab.owner(it)) for it in lab.tenants]
 
-        for relayed, is_pipelined in itertools.product([False, True], repeat=2):
-            port, name = fleet.port(tenant, relayed=relayed), f"{relayed=} {is_pipelined=}"
-            python, go = redis_py(fleet, tenant, port), LikeGoRedis(fleet, tenant, port)
-            assert python.ping() and go.pipeline(("PING",)) == [b"+PONG\r\n"]
-            calls[f"py {name}"] = partial(by_redis_py, python, f"py {name}", is_pipelined)
-            calls[f"go {name}"] = partial(by_go_rules, go, f"go {name}", is_pipelined)
+    @contextmanager
+    def answers_held_back() -> Iterator[None]:
+        for way in ways:
+            way.replying.clear()
+        yield
+        for way in ways:
+            way.replying.set()
 
-        def timed(call: Callable[[], str]) -> str:
-            began, word = time.monotonic(), call()
-            assert time.monotonic() - began < 5, "the client's time-out has passed, so it has sent it again"
-            return word
-
-        # This write is the first to meet the pause in its tenant, so its anchor is sent.
-        store = Store.with_bucket(fleet, fleet.tenants[1])
-        store.s3.put_object(Bucket=BUCKET, Key="warm", Body=b"")
-        with ThreadPoolExecutor(len(calls) + 1) as threads, paused(fleet.cluster["ledger"]):
-            told = {key: threads.submit(timed, call) for key, call in calls.items()}
-            put = threads.submit(store.s3.put_object, Bucket=BUCKET, Key="once", Body=b"x", IfNoneMatch="*")
-            time.sleep(7)
-
-        reader = fleet.redis(tenant)
-        while not Raw.stranger(fleet, tenant).call("AUTH", tenant.name, tenant.secret).startswith(b"+"):
-            time.sleep(0.1)
-        outcomes = {key: (told[key].result(), reader.get(key)) for key in calls}
-        allowed = {("OK", b"1"), ("UNKNOWN", b"1"), ("UNKNOWN", None), ("TRYAGAIN", None)}
-        assert set(outcomes.values()) <= allowed, outcomes
-        # It need not take effect, since a witness ignores what waits on a link that its host has closed.
-        assert any(word == "UNKNOWN" for word, _ in outcomes.values()), "no write was under way"
-
-        # The S3 page's rule: an error that came after a retry proves nothing.
-        if isinstance(error := put.exception(), ClientError):
-            listed = Store(fleet, fleet.tenants[1], config=NO_RETRIES).s3.list_objects_v2(Bucket=BUCKET)
-            assert error.response["ResponseMetadata"]["RetryAttempts"] > 0 or listed["KeyCount"] == 1
+    outcomes = write_through(answers_held_back(), lab)
+    assert ("UNKNOWN", b"1") in outcomes, f"no write in doubt took effect, so none could repeat: {outcomes}"
 
 
 @pytest.mark.needs("npm")

@@ -76,12 +76,16 @@ db = sqlite3.connect("data.db")
 db.execute("PRAGMA journal_mode = {mode}")
 db.execute("CREATE TABLE IF NOT EXISTS t (n INTEGER PRIMARY KEY, tag UNIQUE, body)")
 """
-    work = """
+    # Tags must not repeat, so each run's seed depends on how far the last one came.
+    work = f"""
+random.seed({random.getrandbits(32)} + db.execute("SELECT count(*) FROM t").fetchone()[0])
+db.create_function("random", 0, lambda: random.randrange(-(1 << 63), 1 << 63))
+db.create_function("randomblob", 1, lambda size: random.randbytes(max(size, 1)))
 while True:
     with db:
         n = db.execute("INSERT INTO t VALUES (NULL, random(), randomblob(random() % 9000))").lastrowid
         db.execute("UPDATE t SET tag = random(), body = NULL WHERE n = ?", [random.randint(1, n)])
-    print(f"{n}\\n", end="")
+    print(f"{{n}}\\n", end="")
 """
     check = """
 assert db.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
@@ -98,11 +102,13 @@ def test_git(runner: Runner) -> None:
     runner.output(command, *flags)
     assert command[-2:] == ["git", "status"]
     prefix = command[:-2]
-    work = """
+    noise = 'BEGIN { srand(seed); while (i++ < 3000) printf "%c", int(rand() * 256) }'
+    work = f"""
 git config user.name test; git config user.email test@example.com
 while :; do
     n=$(($(git rev-list --count --all) + 1))
-    mkdir -p $((n % 5)); head -c 3000 /dev/urandom > $((n % 5))/$((n % 23))
+    mkdir -p $((n % 5))
+    LC_ALL=C awk -v seed=$(({random.getrandbits(30)} + n)) '{noise}' > $((n % 5))/$((n % 23))
     git add -A; git commit -qm $n; echo $n
     [ $((n % 7)) != 0 ] || git gc -q
 done
@@ -167,7 +173,7 @@ psql -Atc 'SELECT coalesce(max(n), 0) FROM told HAVING {balanced}'"""
                 run.terminate()
                 assert run.wait(PATIENCE) == 0
                 break
-            working = pool.submit(client, work)
+            working = pool.submit(client, f"export PGBENCH_RANDOM_SEED={random.getrandbits(32)}; {work}")
             # The third row shows that the first two have been told.
             eventually(partial(client, f"psql -Atc 'SELECT n FROM told WHERE n = {kept + 3}'"))
             time.sleep(random.uniform(0, 0.7))

@@ -1,8 +1,8 @@
 """Waiting for a condition, and watching what a repeated request gets meanwhile."""
 
-import inspect
 import threading
 import time
+import traceback
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -21,9 +21,9 @@ def within(seconds: float, attempt: Callable[[], T], pause: float = 0.1) -> T:
     while not (outcome := attempt()) and time.monotonic() < began + seconds:
         time.sleep(pause)
     if outcome and (took := time.monotonic() - began) > seconds / 2:
-        code = getattr(inspect.unwrap(attempt), "__code__", None)
-        what = f"{Path(code.co_filename).name}:{code.co_firstlineno}" if code else repr(attempt)
-        thin_margins.append(f"{took:.1f} of {seconds:g} s for {what}")
+        callers = (f"{Path(it.filename).name}:{it.lineno}" for it in reversed(traceback.extract_stack()))
+        where = next((it for it in callers if it.startswith("test_")), "a fixture or a thread")
+        thin_margins.append(f"{took:.1f} of {seconds:g} s for the wait at {where}")
     return outcome
 
 
