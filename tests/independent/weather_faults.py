@@ -211,16 +211,11 @@ def rewind(node: Node, meanwhile: Callable[[], object] = wait) -> None:
 def rewind_far(scene: Scene) -> None:
     """To the start of the run, or the last such blow. Holders and keys have changed since."""
     node = scene.host
-    scene.may_refuse, node.ledger_losses = node.ledger_losses >= 2, 0
     node.copy_disk(node.drive / "newer")
     kill(node)
     node.replace_disk(node.drive / "oldest")
     (node.drive / "newer").rename(node.drive / "oldest")
     node.start()
-    if scene.may_refuse:
-        print("Tenants may now be refused, which is the open bug B2700. They must lose nothing.", flush=True)
-        time.sleep(5)
-        reinstate(scene.lab)
 
 
 def empty(node: Node) -> None:
@@ -352,8 +347,6 @@ def change_limits(scene: Scene) -> None:
 
 def lose_the_ledger(scene: Scene, meanwhile: Callable[[], object] = wait) -> None:
     lab, is_rewound, scene.may_refuse = scene.lab, random.random() < 0.5, True
-    for host in lab.hosts:
-        host.ledger_losses += 1
     with ExitStack() as stack:
         for replica in lab.replicas:
             stack.enter_context(replica.process.paused())

@@ -98,7 +98,6 @@ class Node:
         self.speed, self.log = self.drive.with_suffix(".speed"), lab.folder / "logs" / f"{name}.log"
         self.process: Process
         # Since its oldest snapshot.
-        self.ledger_losses = 0
         self.notices = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
         self.notices.bind(str(self.drive.with_suffix(".notices")))
         threading.Thread(target=self._follow_reloads, daemon=True).start()

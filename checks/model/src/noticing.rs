@@ -4,13 +4,16 @@
 //! only that host knows. Hosts stop, and come back with any landmark that they have ever had. A leader may lag behind what is
 //! committed, and a deposed one goes on answering. `forcing` covers the commits, and what the operator is offered.
 //!
-//! The leader's sentence, the roll call and the hosts' ruling are the product's own.
+//! After a rewind the group waits for the hosts that it knows. That wait may run out once each that runs and keeps a link has been
+//! judged. A host may start with its file unread, and be mended later.
+//!
+//! The leader's sentence and its wait, the roll call, a host's landmarks and the hosts' ruling are the product's own.
 
 use std::collections::BTreeSet;
 
 use keelbox_chain::{Asker, Evidence, HostName, Loss, Milestone, Ruling, TenantId, TenantName};
-use keelbox_ledger::{Epochs, Position, RollCall, Sentence, StartId, Timeline};
-use keelbox_ledger_client::{ForceId, Inventory, Landmark, protocol::Term};
+use keelbox_ledger::{Epochs, Gathering, HOSTS_WAIT, Position, RollCall, Sentence, StartId, Timeline};
+use keelbox_ledger_client::{ForceId, Inventory, Landmark, Landmarks, protocol::Term};
 use stateright::{Model, Property};
 
 use crate::{require, spend};
@@ -37,6 +40,16 @@ pub enum Flaw {
     CallsOnlyListedHosts,
     /// The check after a forcing hears only the tenant's holder (B1401).
     StandInIsNotAsked,
+    /// A group serves each host as soon as it has judged that one (B3029).
+    WaitsForNobody,
+    /// A host has no link to a group unless it has calls for it (B3030).
+    HostLeavesGroup,
+    /// A group that has lost its disks is not told which hosts there are (B3031).
+    IsToldNoHosts,
+    /// A mended host takes only the landmarks that it has saved since (B3036).
+    NewestFileAlone,
+    /// A host keeps no landmark of an ended epoch (B2700).
+    NewestEpochAlone,
 }
 
 /// How much may happen.
@@ -54,6 +67,12 @@ pub struct Budget {
     pub restarts: u8,
     pub fences: u8,
     pub inventories: u8,
+    /// Of every disk of the ledger, and of what host 0 knows of host 1. Each is a rewind too.
+    pub losses: u8,
+    /// Starts with an unread file.
+    pub bad_reads: u8,
+    /// The ledger has known host 1 from the beginning.
+    pub knows_both: bool,
 }
 
 pub struct Noticing {
@@ -63,8 +82,11 @@ pub struct Noticing {
 
 pub const QUIET: &str = "no election, crash or power cut forces a group";
 pub const ONCE: &str = "a log has no more forcings than there have been rewinds";
-pub const FRESH: &str = "once a host that knows of a rewind has been answered, no old state is served";
-pub const KEPT: &str = "once a host that knows of a rewind has been answered, no lost name is denied";
+pub const FRESH: &str =
+    "once a host that knows of a rewind has been answered or waited for, no old state is served";
+pub const KEPT: &str =
+    "once a host that knows of a rewind has been answered or waited for, no lost name is denied";
+pub const SPENT: &str = "an epoch that a judged host has seen end forces nothing";
 
 const HOSTS: [usize; 2] = [0, 1];
 
@@ -78,6 +100,8 @@ enum Deed {
     /// With the epochs that it ends, and the authors that it was shown.
     Forcing(ForceId, BTreeSet<ForceId>, BTreeSet<u8>),
     Inventory(Inventory),
+    /// Of host 1.
+    Enrolment,
 }
 
 /// Each with its author.
@@ -96,9 +120,16 @@ enum Link {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Host {
     is_down: bool,
-    landmark: Option<Landmark>,
+    has_left: bool,
+    landmarks: Landmarks,
     /// What its old disks have.
-    saved: BTreeSet<Landmark>,
+    saved: BTreeSet<Vec<Landmark>>,
+    /// In a file that it cannot read.
+    unread: Vec<Landmark>,
+    /// In one that it can read again, until a leader has passed it.
+    regained: Vec<Landmark>,
+    /// The epochs that this process has been told, oldest first.
+    epochs: Vec<ForceId>,
     link: Link,
     /// It has been served the tenant, and asks only the witnesses for its reads.
     is_owner: bool,
@@ -119,6 +150,8 @@ pub struct State {
     applied: usize,
     /// The same for one that does not know that it has been deposed.
     deposed: Option<usize>,
+    /// While the group waits for its hosts, with whether it has lost its disks.
+    wait: Option<(Gathering, bool)>,
     copies: Vec<Log>,
     hosts: [Host; 2],
     forcings: u8,
@@ -141,6 +174,13 @@ pub enum Step {
     CutPower,
     Copy,
     Rewind(usize),
+    LoseDisks,
+    TellHosts,
+    /// With whether its time has run out.
+    EndWait(bool),
+    Leave(usize),
+    Misread(usize),
+    Mend(usize),
     Stop(usize),
     /// With the landmark at this place among its old ones, or with none.
     Start(usize, Option<usize>),
@@ -185,9 +225,13 @@ fn wanted() -> TenantName {
     "wanted".parse().expect("a valid name")
 }
 
-/// The ledger has never enrolled host 1.
-fn listed() -> BTreeSet<HostName> {
-    [name(0)].into()
+impl Host {
+    /// Returns the landmarks that it had.
+    fn restart(&mut self) -> Vec<Landmark> {
+        (self.link, self.is_owner, self.inventory) = (Link::Given, false, None);
+        (self.regained, self.epochs) = Default::default();
+        std::mem::take(&mut self.landmarks).all
+    }
 }
 
 impl State {
@@ -202,6 +246,9 @@ impl State {
         self.leader += 1;
         self.applied = (self.log.len() - 1).max(1);
         self.hosts.iter_mut().for_each(|it| it.link = Link::Given);
+        if let Some((gathering, _)) = &mut self.wait {
+            *gathering = Gathering::default();
+        }
     }
 
     fn is_unchecked(&self) -> bool {
@@ -218,8 +265,9 @@ impl State {
     }
 
     fn note_answer_to(&mut self, host: usize) {
-        let is_lost = |it: Landmark| has(&self.replaced, it.entry) && !has(&self.log, it.entry);
-        self.is_noticed |= self.hosts[host].landmark.is_some_and(is_lost);
+        let is_lost = |it: &Landmark| has(&self.replaced, it.entry) && !has(&self.log, it.entry);
+        self.is_noticed |=
+            self.hosts[host].landmarks.all.iter().chain(&self.hosts[host].regained).any(is_lost);
     }
 
     fn serve(&mut self) {
@@ -229,21 +277,35 @@ impl State {
             self.broken = Some(FRESH);
         }
     }
-
-    fn roll_call(&self) -> RollCall {
-        let mut roll_call = RollCall::default();
-        for (index, (_, deed)) in self.log.iter().enumerate() {
-            if let Deed::Inventory(inventory) = deed {
-                roll_call.take(epochs(&self.log[..index]).newest, listed, &BTreeSet::new(), inventory);
-            }
-        }
-        roll_call
-    }
 }
 
 impl Noticing {
     fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
+    }
+
+    fn listed(&self, log: &[(u8, Deed)]) -> BTreeSet<HostName> {
+        let has_both = self.budget.knows_both || log.iter().any(|(_, it)| *it == Deed::Enrolment);
+        (0..=usize::from(has_both)).map(name).collect()
+    }
+
+    fn roll_call(&self, log: &[(u8, Deed)]) -> RollCall {
+        let mut roll_call = RollCall::default();
+        for (index, (_, deed)) in log.iter().enumerate() {
+            if let Deed::Inventory(inventory) = deed {
+                let before = &log[..index];
+                roll_call.take(epochs(before).newest, || self.listed(before), &BTreeSet::new(), inventory);
+            }
+        }
+        roll_call
+    }
+
+    /// Every replica starts, on disks that have this log.
+    fn start_on(&self, state: &mut State, log: Log, has_lost_disks: bool) {
+        state.replaced = std::mem::replace(&mut state.log, log);
+        (state.deposed, state.is_noticed) = (None, has_lost_disks);
+        state.elect();
+        state.wait = Some((Gathering::default(), has_lost_disks));
     }
 
     /// Of a replica that has `applied` so much.
@@ -253,7 +315,7 @@ impl Noticing {
             let at = Position { term: Term { number: author.into(), member: 0 }, index: index as u64 };
             timeline.push(at, || Some(StartId([author; 8])));
         }
-        let mut landmarks = Vec::from_iter(state.hosts[host].landmark);
+        let mut landmarks = state.hosts[host].landmarks.all.clone();
         if self.has(Flaw::ListsAuthors) {
             landmarks.retain(|landmark| forcings(log).all(|it| !it.2.contains(&landmark.entry.author[0])));
             landmarks.iter_mut().for_each(|it| it.since = epochs(log).newest);
@@ -265,7 +327,7 @@ impl Noticing {
     /// The leader takes a batch of `host`. Its round applies all that is committed.
     fn ask(&self, state: &mut State, host: usize) -> Option<()> {
         require(state.hosts[host].link == Link::Passed || self.has(Flaw::BatchGoesAhead))?;
-        require(!state.hosts[host].is_down)?;
+        require(!state.hosts[host].is_down && state.wait.is_none())?;
         state.applied = state.log.len();
         state.note_answer_to(host);
         Some(())
@@ -305,23 +367,68 @@ impl Noticing {
             Step::Copy => spend(&mut state.left.copies).map(|_| state.copies.push(state.log.clone()))?,
             Step::Rewind(copy) => {
                 spend(&mut state.left.rewinds)?;
-                state.replaced = std::mem::replace(&mut state.log, state.copies.get(copy)?.clone());
-                (state.deposed, state.is_noticed) = (None, false);
-                state.elect();
+                self.start_on(state, state.copies.get(copy)?.clone(), false);
+            }
+            Step::LoseDisks => {
+                spend(&mut state.left.losses).and(spend(&mut state.left.rewinds))?;
+                state.forcings += 1;
+                let forcing = Deed::Forcing(ForceId([state.forcings; 8]), [].into(), [].into());
+                self.start_on(state, vec![(state.leader + 1, forcing)], true);
+            }
+            Step::TellHosts => {
+                let (gathering, _) = state.wait.as_mut().filter(|it| it.1 && !it.0.is_told_hosts)?;
+                gathering.is_told_hosts = true;
+                if !self.has(Flaw::IsToldNoHosts) {
+                    state.append(Deed::Enrolment);
+                }
+            }
+            Step::EndWait(is_late) => {
+                let (mut gathering, has_lost_disks) = state.wait.take()?;
+                let known = self.listed(&state.log);
+                let is_awaited =
+                    |&it: &usize| !state.hosts[it].is_down && !gathering.judged.contains(&name(it));
+                let unjudged = Vec::from_iter(HOSTS.into_iter().filter(is_awaited));
+                if is_late {
+                    let are_in_time = !has_lost_disks && unjudged.iter().all(|&it| state.hosts[it].has_left);
+                    require(are_in_time || self.has(Flaw::WaitsForNobody))?;
+                    gathering.listened = HOSTS_WAIT;
+                }
+                require(gathering.is_over(&known, has_lost_disks))?;
+                unjudged
+                    .into_iter()
+                    .filter(|&it| known.contains(&name(it)))
+                    .for_each(|it| state.note_answer_to(it));
+            }
+            Step::Leave(host) => {
+                require(self.has(Flaw::HostLeavesGroup) && !state.hosts[host].is_owner)?;
+                (state.hosts[host].has_left, state.hosts[host].link) = (true, Link::Given);
+            }
+            Step::Misread(host) => {
+                spend(&mut state.left.bad_reads)?;
+                let host = &mut state.hosts[host];
+                host.unread = host.restart();
+            }
+            Step::Mend(host) => {
+                let host = &mut state.hosts[host];
+                require(!host.unread.is_empty() && !host.is_down)?;
+                let (mut landmarks, unread) = (host.restart(), std::mem::take(&mut host.unread));
+                if landmarks.is_empty() || !self.has(Flaw::NewestFileAlone) {
+                    landmarks.extend(&unread);
+                }
+                landmarks.into_iter().for_each(|it| host.landmarks.learn(it));
+                host.regained = unread;
             }
             Step::Stop(host) => {
                 spend(&mut state.left.restarts)?;
-                let host = &mut state.hosts[host];
-                (host.is_down, host.link, host.is_owner, host.inventory, host.landmark) =
-                    (true, Link::Given, false, None, None);
+                state.hosts[host].restart();
+                state.hosts[host].is_down = true;
             }
             Step::Start(host, disk) => {
                 let host = &mut state.hosts[host];
                 require(std::mem::take(&mut host.is_down))?;
-                host.landmark = match disk {
-                    Some(place) => Some(*host.saved.iter().nth(place)?),
-                    None => None,
-                };
+                if let Some(place) = disk {
+                    host.saved.iter().nth(place)?.iter().for_each(|it| host.landmarks.learn(*it));
+                }
             }
             // No majority confirms it, or takes its entries.
             Step::GiveToDeposed(host) => {
@@ -342,13 +449,20 @@ impl Noticing {
                     Sentence::Confirm => return None,
                     Sentence::Pass => {}
                     Sentence::Force(ends) => {
+                        let other = &state.hosts[1 - host];
+                        let seen_to_end = other.epochs.split_last().map_or(&[][..], |it| it.1);
+                        if other.link == Link::Passed && ends.iter().all(|it| seen_to_end.contains(it)) {
+                            state.broken = Some(SPENT);
+                        }
                         state.forcings += 1;
+                        state.wait.iter_mut().for_each(|it| it.0.is_forced = true);
                         let authors =
-                            state.hosts[host].landmark.iter().map(|it| it.entry.author[0]).collect();
+                            state.hosts[host].landmarks.all.iter().map(|it| it.entry.author[0]).collect();
                         state.append(Deed::Forcing(ForceId([state.forcings; 8]), ends, authors));
                     }
                 }
-                state.hosts[host].link = Link::Passed;
+                (state.hosts[host].link, state.hosts[host].has_left) = (Link::Passed, false);
+                state.wait.iter_mut().for_each(|it| _ = it.0.judged.insert(name(host)));
                 state.note_answer_to(host);
             }
             Step::Tell(host) => {
@@ -361,8 +475,14 @@ impl Noticing {
                     false => milestone(log.len() - 1, log.last()?.0),
                 };
                 let landmark = Landmark { entry, since: epochs(log).newest };
-                state.hosts[host].landmark = Some(landmark);
-                state.hosts[host].saved.insert(landmark);
+                let Host { landmarks, saved, regained, epochs, .. } = &mut state.hosts[host];
+                landmarks.replace(landmarks.edition, landmark);
+                landmarks.all.truncate(if self.has(Flaw::NewestEpochAlone) { 1 } else { usize::MAX });
+                landmarks.edition = 0;
+                saved.insert(landmarks.all.clone());
+                regained.clear();
+                epochs.push(landmark.since);
+                epochs.dedup();
             }
             Step::Change(host) => {
                 spend(&mut state.left.changes)?;
@@ -386,6 +506,7 @@ impl Noticing {
             Step::ReadByWitnesses => {
                 let is_open = state.log.iter().all(|(_, it)| !matches!(it, Deed::Change | Deed::Forcing(..)));
                 let passes = self.sentence(state, state.log.len(), 0, false) == Sentence::Pass;
+                require(state.wait.is_none())?;
                 require(
                     state.hosts[0].is_owner && is_open && (passes || self.has(Flaw::WitnessAsksNoLandmark)),
                 )?;
@@ -395,7 +516,10 @@ impl Noticing {
                 require(state.left.inventories > 0)?;
                 self.ask(state, host)?;
                 let is_keeper = host == 1 && state.has_lost_the_name();
-                let others = [name(1 - host)].into_iter().filter(|_| !self.has(Flaw::CallsOnlyListedHosts));
+                let has_forgotten = host == 0 && state.left.losses < self.budget.losses;
+                let others = [name(1 - host)]
+                    .into_iter()
+                    .filter(|_| !has_forgotten && !self.has(Flaw::CallsOnlyListedHosts));
                 state.hosts[host].inventory = Some(Inventory {
                     host: name(host),
                     since: Some(epochs(&state.log).newest),
@@ -415,7 +539,7 @@ impl Noticing {
             Step::Deny => {
                 self.ask(state, 0)?;
                 require(state.log.iter().all(|(_, it)| *it != Deed::Creation))?;
-                let roll_call = state.roll_call();
+                let (roll_call, listed) = (self.roll_call(&state.log), || self.listed(&state.log));
                 let unheard =
                     roll_call.unheard(epochs(&state.log).newest, listed, &BTreeSet::new(), Some(&name(0)));
                 let loss = roll_call.keepers_of(&wanted()).next().map_or(Loss::None, |_| Loss::OneLine);
@@ -435,6 +559,9 @@ impl Noticing {
         if state.left.rewinds == 0 {
             state.copies.clear();
         }
+        if self.budget.rewinds < 2 {
+            state.hosts.iter_mut().for_each(|it| it.epochs.clear());
+        }
         Some(())
     }
 }
@@ -450,6 +577,7 @@ impl Model for Noticing {
             leader: 1,
             applied: 1,
             deposed: None,
+            wait: None,
             copies: Vec::new(),
             hosts: Default::default(),
             forcings: 0,
@@ -463,6 +591,7 @@ impl Model for Noticing {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         steps.extend([Step::Tick, Step::Elect, Step::Apply, Step::CutPower, Step::Copy]);
+        steps.extend([Step::LoseDisks, Step::TellHosts, Step::EndWait(false), Step::EndWait(true)]);
         // The tenant and the name do not touch each other, so a budget need only have the steps of one.
         if self.budget.fences > 0 {
             steps.extend([Step::Change(0), Step::Change(1), Step::Boot, Step::ReadByWitnesses]);
@@ -473,7 +602,10 @@ impl Model for Noticing {
         steps.extend((0..state.copies.len()).map(Step::Rewind));
         for host in HOSTS {
             steps.extend([Step::Stop, Step::GiveToDeposed, Step::Confirm, Step::Judge].map(|it| it(host)));
-            steps.extend([Step::Tell, Step::Check, Step::Report].map(|it| it(host)));
+            steps.extend(
+                [Step::Tell, Step::Check, Step::Report, Step::Leave, Step::Misread, Step::Mend]
+                    .map(|it| it(host)),
+            );
             steps.extend(
                 (0..state.hosts[host].saved.len()).map(Some).chain([None]).map(|it| Step::Start(host, it)),
             );
@@ -497,6 +629,7 @@ impl Model for Noticing {
             }),
             Check::always(FRESH, |_, it| it.broken != Some(FRESH)),
             Check::always(KEPT, |_, it| it.broken != Some(KEPT)),
+            Check::always(SPENT, |_, it| it.broken != Some(SPENT)),
         ];
         let Budget { rewinds, fences, inventories, .. } = self.budget;
         if rewinds > 0 {

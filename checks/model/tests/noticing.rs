@@ -1,7 +1,7 @@
 //! A rewind that a host has noticed forces its group once, nothing else does, and each shortcut breaks that.
 
 use keelbox_model::{
-    noticing::{Budget, FRESH, Flaw, KEPT, Noticing, ONCE, QUIET},
+    noticing::{Budget, FRESH, Flaw, KEPT, Noticing, ONCE, QUIET, SPENT},
     search,
 };
 
@@ -15,6 +15,9 @@ const NOTHING: Budget = Budget {
     restarts: 0,
     fences: 0,
     inventories: 0,
+    losses: 0,
+    bad_reads: 0,
+    knows_both: false,
 };
 const HONEST: Budget = Budget { ticks: 2, elections: 2, power_cuts: 1, restarts: 1, ..NOTHING };
 const REWIND: Budget = Budget { copies: 1, rewinds: 1, ..NOTHING };
@@ -23,10 +26,14 @@ const STAND_IN: Budget = Budget { ticks: 1, changes: 1, fences: 2, ..REWIND };
 const AWAY: Budget = Budget { ticks: 1, changes: 1, fences: 1, restarts: 1, ..REWIND };
 const NAME: Budget = Budget { ticks: 1, changes: 1, inventories: 2, ..REWIND };
 const TWICE: Budget = Budget { ticks: 1, changes: 1, fences: 2, copies: 2, rewinds: 2, ..NOTHING };
+const KNOWN: Budget = Budget { ticks: 1, changes: 1, fences: 2, elections: 1, knows_both: true, ..REWIND };
+const UNREAD: Budget = Budget { ticks: 0, fences: 1, elections: 0, bad_reads: 1, ..KNOWN };
+const EMPTIED: Budget = Budget { changes: 1, inventories: 2, losses: 1, rewinds: 1, ..NOTHING };
+const THRICE: Budget = Budget { ticks: 1, rewinds: 3, ..REWIND };
 
 #[test]
 fn the_design_is_sound() {
-    for budget in [HONEST, REPLAY, STAND_IN, AWAY, NAME, TWICE] {
+    for budget in [HONEST, REPLAY, STAND_IN, AWAY, NAME, TWICE, KNOWN, UNREAD, EMPTIED, THRICE] {
         search(Noticing { budget, flaw: None }, 3).assert_sound();
     }
 }
@@ -44,6 +51,11 @@ fn each_shortcut_is_refuted() {
         (Flaw::StandInIsNotAsked, STAND_IN, FRESH),
         (Flaw::OldCheckCounts, NAME, KEPT),
         (Flaw::CallsOnlyListedHosts, NAME, KEPT),
+        (Flaw::WaitsForNobody, KNOWN, FRESH),
+        (Flaw::HostLeavesGroup, KNOWN, FRESH),
+        (Flaw::IsToldNoHosts, EMPTIED, KEPT),
+        (Flaw::NewestFileAlone, UNREAD, FRESH),
+        (Flaw::NewestEpochAlone, THRICE, SPENT),
     ] {
         search(Noticing { budget, flaw: Some(flaw) }, 1).assert_breaks(broken);
     }

@@ -70,6 +70,9 @@ impl Admin {
         mut change: Change,
     ) -> Result<Step> {
         let (deadline, name, mut from_outside) = (self.deadline(), head.descriptor().name.clone(), false);
+        // No forcing makes a tombstone mean less.
+        let is_deletion = matches!(change, Change::Delete | Change::DeleteAt(_));
+        let epoch = if is_deletion { None } else { Some(self.epoch_of(&head).await?) };
         loop {
             if let Some(vigil) = &mut vigil {
                 vigil.await_last_point(&mut head).await?;
@@ -78,6 +81,9 @@ impl Admin {
             caller::require_present()?;
             let outcome = self.try_amending(&head, &change, from_outside).await?;
             let next = self.head_after(&head).await?;
+            if let Some(epoch) = &epoch {
+                self.require_same_epoch(&name, epoch).await?;
+            }
             let steps = match change {
                 // A fence names no request, so only a host's word makes it this rotation's. One more does no harm.
                 Change::NewSecret if !next.is_deleted() && outcome.is_err() => Vec::new(),
@@ -92,7 +98,7 @@ impl Admin {
             };
             if let Some(step) = steps.into_iter().find(|step| step.settles(&change)) {
                 ensure!(
-                    matches!(change, Change::Delete | Change::DeleteAt(_)) || !step.after.is_deleted(),
+                    is_deletion || !step.after.is_deleted(),
                     Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted"))
                 );
                 // A quota or a limit that is undone loses nothing and lets nobody in, so it need not wait for hosts that are down.

@@ -105,11 +105,13 @@ impl Admin {
     /// Has a group go on without the disks that `shown` names as lost, and no others. It succeeds once the group has a leader.
     pub async fn force(&self, shown: &GroupStatus) -> Result<()> {
         let (group, deadline) = (shown.group, self.deadline());
+        // The first hosts to answer may have lost their disks too, and would name no others.
+        let enrolled = self.ledger.enrol(group, self.known.iter().map(|it| it.host.clone()).collect());
         loop {
             let status = self.ledger.group_status(group).await;
             let lost = lost_disks(&status);
             if status.leader.is_some() && lost.is_empty() {
-                return Ok(());
+                return self.of_ledger(enrolled).await;
             }
             ensure!(
                 lost.iter().all(|name| lost_disks(shown).contains(name)),

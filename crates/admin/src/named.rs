@@ -76,7 +76,7 @@ impl Admin {
         }
         let head = head.filter(is_meant);
         if head.as_ref().is_none_or(Head::is_deleted) {
-            Box::pin(self.require_unknown(name)).await?;
+            Box::pin(self.require_not_lost(std::slice::from_ref(name))).await?;
         }
         let with_id = id.map(|id| format!(" with the id {id}")).unwrap_or_default();
         ensure!(

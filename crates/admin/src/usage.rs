@@ -155,6 +155,9 @@ impl Admin {
             }
             counts.extend(answer.vouchers.into_iter().map(|it| it.counts));
         }
+        let mut strays = BTreeSet::from_iter(counts.iter().flat_map(|it| it.totals.keys().copied()));
+        accounts.iter().for_each(|(it, _)| _ = strays.remove(&it.tenant));
+        self.require_accounts_whole(&strays).await?;
         Ok(Reading { accounts, missing_hosts, stored, counts, billed })
     }
 

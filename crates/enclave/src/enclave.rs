@@ -95,6 +95,7 @@ impl Enclave {
             registry,
         );
         mirrors.load_seen().await;
+        ledger.note_recalled();
         crate::rewind::list_folders(&machine, &store, &mirrors).await;
         let stopping = CancellationToken::new();
         let env = Arc::new(Env {

@@ -49,7 +49,7 @@ pub(crate) struct Inner {
 }
 
 impl Client {
-    /// Starts dialling the first group. Needs a tokio runtime.
+    /// Starts dialling the first group, or every group for a host. Needs a tokio runtime.
     pub fn start(machine: Machine, node: Node, layout: LedgerLayout, config: ClientConfig) -> Self {
         let directory = Arc::new(Directory::new(node, &layout));
         let inquirer = Inquirer::new(machine.clone(), directory.clone(), config.presence.is_none());
@@ -62,6 +62,7 @@ impl Client {
             inquirer,
             thaw,
             has_withdrawn: false.into(),
+            has_recalled: false.into(),
             revoked,
             revocations,
             landmarks,
@@ -79,8 +80,7 @@ impl Client {
     /// From now on the ledger counts this process as gone, and still answers it. Another then speaks for its host.
     pub fn withdraw(&self) {
         self.0.around.has_withdrawn.store(true, std::sync::atomic::Ordering::Relaxed);
-        let attended = self.0.groups.iter().enumerate().filter(|(number, _)| self.attends(*number));
-        attended.for_each(|(_, group)| group.request(Request::Relink));
+        self.0.groups.iter().for_each(|group| group.request(Request::Relink));
     }
 
     pub fn thaw(&self) -> &Thaw {
@@ -374,8 +374,8 @@ impl Client {
         *self.0.groups[group].shared.last_vouched.lock()
     }
 
-    /// Whether this client keeps links to `group`. It does so for the first group, for each that names this host in
-    /// a tenant, and for a few seconds after any call.
+    /// Whether this client attends `group`. It attends the first group, each that names this host in a tenant, and any
+    /// for a few seconds after a call. A host only watches the rest.
     pub fn attends(&self, group: usize) -> bool {
         self.0.groups[group].shared.last_heard.lock().is_some()
     }
@@ -391,8 +391,8 @@ impl Client {
         });
     }
 
-    /// Changes whenever a link to one of `group`'s replicas opens. No replica starts again without that, while the
-    /// group is attended.
+    /// Changes whenever `group` is forced, comes to be attended, or has a link open while it is. No replica of an attended
+    /// group starts again without that.
     pub fn relinked(&self, group: usize) -> tokio::sync::watch::Receiver<()> {
         self.0.groups[group].shared.relinked.subscribe()
     }

@@ -22,14 +22,16 @@ use crate::{
     HeardTime, Landmark,
     link::Event,
     outbox::{Call, Outbox},
-    protocol::{Batch, HEARTBEAT, Lane, MAX_BATCHES, Members, Tenure, ToClient, ToReplica},
+    protocol::{Batch, FIRST_GROUP, HEARTBEAT, Lane, MAX_BATCHES, Members, Tenure, ToClient, ToReplica},
 };
 
 /// How often a link that has nothing else to say is probed.
 const KEEPALIVE: Duration = Duration::from_secs(1);
+/// The same for the followers of a group that is only watched. None starts again with the rest while the leader runs on.
+const WATCHED_KEEPALIVE: Duration = Duration::from_secs(5);
 /// Ticks without an answer after which a link is dialled afresh.
 const TICKS_TO_HANG_UP: u32 = 30;
-/// Ticks without a call after which a group that names this host in no tenant is left.
+/// Ticks without a call after which a group that names this host in no tenant is no longer attended.
 pub(crate) const TICKS_TO_LEAVE: u32 = 50;
 /// A round trip's batches must fit the window with room to spare, or they would leave in bursts.
 const BATCHES_IN_A_ROUND_TRIP: u32 = MAX_BATCHES as u32 / 2;
@@ -45,7 +47,6 @@ pub(crate) struct Shared {
     /// When they last published an anchor or confirmed a read.
     pub last_vouched: Mutex<Option<Instant>>,
     pub round_trip: Mutex<RoundTrip>,
-    /// Changes whenever a link to a replica opens.
     pub relinked: tokio::sync::watch::Sender<()>,
     pub milestones: Mutex<crate::milestones::Milestones>,
 }
@@ -82,7 +83,9 @@ pub(crate) struct Exchange {
     members: Vec<Member>,
     /// Whom the batches under way were sent to.
     leader: Option<Tenure>,
+    is_first_group: bool,
     is_holder: bool,
+    is_attended: bool,
     idle_ticks: u32,
     messages: u64,
     /// When general calls last left.
@@ -92,8 +95,7 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
-    pub fn new(members: usize, is_present: bool, shared: Arc<Shared>, now: Instant) -> Self {
-        *shared.last_heard.lock() = Some(now);
+    pub fn new(members: usize, group: usize, is_present: bool, shared: Arc<Shared>, now: Instant) -> Self {
         Self {
             anchors: Outbox::default(),
             general: Outbox::default(),
@@ -101,8 +103,10 @@ impl Exchange {
             is_present,
             members: (0..members).map(|_| Member::default()).collect(),
             leader: None,
+            is_first_group: group == FIRST_GROUP,
             is_holder: false,
-            idle_ticks: 0,
+            is_attended: false,
+            idle_ticks: TICKS_TO_LEAVE,
             messages: 0,
             last_sent: now,
             round_trip: RoundTrip::default(),
@@ -132,9 +136,26 @@ impl Exchange {
         self.leader
     }
 
-    /// Whether nothing needs this group's links any more.
+    /// Whether nothing needs this group to be attended.
     pub fn is_over(&self) -> bool {
-        !self.is_holder && self.idle_ticks >= TICKS_TO_LEAVE && self.is_idle()
+        !self.is_first_group && !self.is_holder && self.idle_ticks >= TICKS_TO_LEAVE && self.is_idle()
+    }
+
+    fn review_attendance(&mut self, now: Instant) {
+        if self.is_attended == self.is_over() {
+            self.is_attended = !self.is_attended;
+            *self.shared.last_heard.lock() = self.is_attended.then_some(now);
+            if self.is_attended && self.members.iter().any(|it| it.link.is_some()) {
+                self.shared.relinked.send_replace(());
+            }
+        }
+    }
+
+    fn note_heard(&self, at: Option<Instant>) {
+        if self.is_attended {
+            let mut last_heard = self.shared.last_heard.lock();
+            *last_heard = (*last_heard).max(at);
+        }
     }
 
     /// Whether no replica answers, as when all have moved.
@@ -146,14 +167,16 @@ impl Exchange {
         match event {
             Event::Opened => {
                 self.shared.milestones.lock().note_link(now);
-                self.shared.relinked.send_replace(());
+                if self.is_attended {
+                    self.shared.relinked.send_replace(());
+                }
                 let link =
                     Link { leading: None, sent_id: 0, sent_at: now, waiting_since: None, has_retried: false };
                 self.members[member].link = Some(link);
                 self.probe(member, now);
             }
             Event::Closed => self.members[member].link = None,
-            Event::Message(ToClient::Decrees(_)) => return,
+            Event::Message(ToClient::Decrees(_) | ToClient::Ended(_)) => return,
             Event::Message(
                 ToClient::Reached(milestone)
                 | ToClient::Passed { landmark: Landmark { entry: milestone, .. }, .. },
@@ -172,7 +195,7 @@ impl Exchange {
                 let outbox = if self.anchors.awaits(id) { &mut self.anchors } else { &mut self.general };
                 self.shared.time.note(time, outbox.sent_at(id));
                 if let Some(sent) = outbox.answer(id, answers, time) {
-                    *self.shared.last_heard.lock() = Some(now);
+                    self.note_heard(Some(now));
                     self.round_trip.note(now - sent);
                 }
                 return;
@@ -188,8 +211,7 @@ impl Exchange {
                 self.answered(member, id, now);
                 if let Some((ago, time)) = serving {
                     self.shared.time.note(time, asked);
-                    let mut last_heard = self.shared.last_heard.lock();
-                    *last_heard = (*last_heard).max(now.checked_sub(ago));
+                    self.note_heard(now.checked_sub(ago));
                 }
                 return;
             }
@@ -202,7 +224,7 @@ impl Exchange {
         let Member { link: Some(link), missed } = &mut self.members[member] else { return };
         (*missed, link.waiting_since) = (0, link.waiting_since.map(|_| now));
         if self.leads(member) && self.awaits_leader() {
-            *self.shared.last_heard.lock() = Some(now);
+            self.note_heard(Some(now));
         }
     }
 
@@ -226,8 +248,13 @@ impl Exchange {
         let is_served = self.leader.is_some_and(|it| !self.unreachable().contains(it.term.member.into()));
         for number in 0..self.members.len() {
             let Member { link: Some(link), missed } = &self.members[number] else { continue };
-            let quiet = if self.is_present && self.leads(number) { HEARTBEAT / 2 } else { KEEPALIVE };
-            if *missed > 0 || !is_served || now - link.sent_at >= quiet {
+            let quiet = match (self.is_attended, self.leads(number)) {
+                (true, _) if !is_served => Duration::ZERO,
+                (true, true) if self.is_present => HEARTBEAT / 2,
+                (false, false) if is_served => WATCHED_KEEPALIVE,
+                _ => KEEPALIVE,
+            };
+            if *missed > 0 || now - link.sent_at >= quiet {
                 self.probe(number, now);
             }
         }
@@ -235,6 +262,7 @@ impl Exchange {
 
     /// The next thing to do on a member's link.
     pub fn poll(&mut self, now: Instant) -> Option<(usize, Action)> {
+        self.review_attendance(now);
         if let Some(action) = self.actions.pop_front() {
             return Some(action);
         }

@@ -1,7 +1,7 @@
 //! The one task that runs a client's [`Exchange`] with one group, on its links and timers.
 //!
-//! A group has links only while it is **attended**: the first group always, and another while it has calls or
-//! names this host in a tenant. So a host's links and idle traffic do not grow with the number of groups.
+//! The first group is always **attended**, and another while it has calls or names this host in a tenant. A command has links only
+//! to those. A host **watches** the others, with a probe a second, so that any group which starts again has its landmarks in time.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,7 +9,10 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{
+            AtomicBool,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
     task::{Context, Poll},
 };
@@ -45,6 +48,8 @@ pub(crate) struct Surroundings {
     pub thaw: Thaw,
     /// Its links no longer say who it is.
     pub has_withdrawn: AtomicBool,
+    /// It has the landmarks that its host's disk has.
+    pub has_recalled: AtomicBool,
     pub revoked: watch::Sender<BTreeSet<HostName>>,
     pub revocations: watch::Sender<BTreeMap<HostName, Revocation>>,
     /// For each group.
@@ -72,6 +77,8 @@ pub(crate) enum Request {
     Cancel(Mailbox, Vec<u64>),
     /// Opens the links, on which the group's present addresses come.
     Attend,
+    /// Opens the links, and no more.
+    Watch,
     /// Opens the links afresh.
     Relink,
 }
@@ -87,8 +94,8 @@ impl Group {
         let (requests, queue) = mpsc::unbounded_channel();
         let shared = Shared { time: HeardTime::new(around.thaw.clone()), ..Shared::default() };
         let group = Self { requests, shared: Arc::new(shared) };
-        if number == FIRST_GROUP {
-            group.request(Request::Attend);
+        if number == FIRST_GROUP || around.config.presence.is_some() {
+            group.request(Request::Watch);
         }
         tokio::spawn(run(around.clone(), number, group.shared.clone(), queue));
         group
@@ -124,7 +131,7 @@ async fn run(
         let mut driver = Driver {
             around: &around,
             number,
-            exchange: Exchange::new(members, around.config.presence.is_some(), shared.clone(), now),
+            exchange: Exchange::new(members, number, around.config.presence.is_some(), shared.clone(), now),
             links: (0..members)
                 .map(|member| ReplicaLink::new(around.clone(), BATCH_SERVICE, number, member))
                 .collect(),
@@ -170,6 +177,7 @@ impl Driver<'_> {
             Request::Piped(calls) => self.exchange.pipe(calls),
             Request::Cancel(pipe, numbers) => self.exchange.cancel(|call| call.is_among(&pipe, &numbers)),
             Request::Attend => self.exchange.attend(),
+            Request::Watch => {}
             Request::Relink => {
                 for (member, link) in self.links.iter_mut().enumerate() {
                     link.redial();
@@ -179,7 +187,7 @@ impl Driver<'_> {
         }
     }
 
-    /// Ends when the group is no longer attended, or the client is gone.
+    /// Ends when a command no longer attends the group, or the client is gone.
     fn poll(&mut self, context: &mut Context, requests: &mut mpsc::UnboundedReceiver<Request>) -> Poll<()> {
         loop {
             let now = Instant::now();
@@ -195,7 +203,7 @@ impl Driver<'_> {
                     tell_decrees(self.around, link, told);
                 }
                 self.give_revocations_back();
-                if self.number != FIRST_GROUP && self.exchange.is_over() {
+                if self.around.config.presence.is_none() && self.exchange.is_over() {
                     return Poll::Ready(());
                 } else if self.number != FIRST_GROUP && self.exchange.is_cut_off() {
                     self.locating.get_or_insert_with(|| self.around.inquirer.locate(self.number).boxed());
@@ -220,6 +228,8 @@ impl Driver<'_> {
                     if is_introduced && self.around.landmarks[self.number].lock().replace(edition, landmark) {
                         self.shared.relinked.send_replace(());
                     }
+                } else if let Event::Message(ToClient::Ended(epochs)) = &event {
+                    self.around.landmarks[self.number].lock().learn_ended(epochs);
                 } else if let Event::Opened = event {
                     self.introduced.take_if(|_| is_introduced);
                     let presence = self.around.config.presence.clone();
@@ -263,7 +273,7 @@ impl Driver<'_> {
 
     /// No batch of a host goes to a leader before this.
     fn introduce(&mut self) {
-        let is_due = self.around.config.presence.is_some();
+        let is_due = self.around.has_recalled.load(SeqCst);
         let Some(tenure) = self.exchange.leader().filter(|_| is_due) else { return };
         let Landmarks { all, edition, .. } = &*self.around.landmarks[self.number].lock();
         if self.introduced.replace((tenure, *edition)) != Some((tenure, *edition)) {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HostBook {
-    /// Every host that a leader has heard.
+    /// Every host that a leader has heard, or an operator has named as it forced the group. Every group keeps these.
     pub enrolled: BTreeSet<HostName>,
     drain_turns: BTreeMap<HostName, DrainTurn>,
     pub billed: BTreeMap<HostName, Billed>,

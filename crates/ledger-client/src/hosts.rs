@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use keelbox_chain::{HostName, Owner, RunId};
 use keelbox_machine::level::Level;
 use keelbox_seal::Revocation;
@@ -179,6 +179,12 @@ impl Client {
             Answer::HostBook(book) => Ok(*book),
             other => Err(other),
         })
+    }
+
+    /// Tells a group of hosts that it may have lost. It is sent at once, and is the first thing that the next leader hears.
+    pub fn enrol(&self, group: usize, hosts: Vec<HostName>) -> impl Future<Output = ()> + Send + use<> {
+        // A leader of release 0.9.0 forbids it, which leaves things as they were with that release.
+        self.0.groups[group].submit(Op::Write(Write::Enrol(hosts))).map(drop)
     }
 
     /// From level 8 on.

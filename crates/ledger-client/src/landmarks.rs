@@ -1,7 +1,7 @@
 //! What a host shows each leader and each witness before it asks anything of them, so that a group which has gone back finds
 //! that out first.
 
-use std::io;
+use std::{collections::BTreeMap, io, sync::atomic::Ordering::SeqCst};
 
 use keelbox_chain::{Milestone, RunId};
 use keelbox_seal::LedgerId;
@@ -13,6 +13,10 @@ use crate::{Client, ForceId, group::Surroundings, witness_protocol::WITNESS_SERV
 
 /// The most that a host keeps of one group, and so gives at once.
 pub const MAX_LANDMARKS: usize = 64;
+/// The most of them that stand for ended epochs. The rest is room for news.
+pub const MAX_ENDED_EPOCHS: usize = 48;
+/// No log has it, so its landmark passes only if its epoch has ended.
+const NO_ENTRY: Milestone = Milestone { index: u64::MAX, author: [0; 4] };
 
 /// An entry that a group has committed, with the last forcing before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,32 +51,47 @@ impl Greeting {
     }
 }
 
-/// Those of one group.
-#[derive(Default)]
-pub(crate) struct Landmarks {
+/// Those of one group. No I/O.
+///
+/// A host keeps one of each epoch that has ended, since a group that goes back forgets those too. Its first forcing then ends
+/// them all again, and leaves none for an old disk to spend.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Landmarks {
     pub all: Vec<Landmark>,
     /// It rises with each that comes from a disk or from another host.
     pub edition: u64,
+    /// The epoch that a leader has last told this process.
+    told: ForceId,
 }
 
 impl Landmarks {
-    fn learn(&mut self, landmark: Landmark) {
-        let Milestone { index, author } = landmark.entry;
-        let is_news = self.all.iter().all(|it| it.entry.author != author || it.entry.index < index);
+    pub fn learn(&mut self, landmark: Landmark) {
+        let is_rival = |it: &Landmark| (it.entry.author, it.since) == (landmark.entry.author, landmark.since);
+        let is_news = self.all.iter().all(|it| !is_rival(it) || it.entry.index < landmark.entry.index);
         if is_news && self.all.len() < MAX_LANDMARKS {
-            self.all.retain(|it| it.entry.author != author);
+            self.all.retain(|it| !is_rival(it));
             self.all.push(landmark);
             self.edition += 1;
         }
     }
 
+    /// For epochs that this host may never have seen.
+    pub fn learn_ended(&mut self, epochs: &[ForceId]) {
+        for &since in epochs {
+            if self.all.iter().all(|it| it.since != since) {
+                self.learn(Landmark { entry: NO_ENTRY, since });
+            }
+        }
+    }
+
     /// Takes the word of a leader that has judged this `edition`. Returns whether it tells of a forcing.
     pub fn replace(&mut self, edition: u64, landmark: Landmark) -> bool {
-        if edition != self.edition {
-            return false;
+        if edition == self.edition {
+            let ended = self.all.iter().filter(|it| it.since != landmark.since).map(|it| (it.since, *it));
+            let ended = BTreeMap::from_iter(ended).into_values().take(MAX_ENDED_EPOCHS);
+            self.all = [landmark].into_iter().chain(ended).collect();
         }
-        let before = std::mem::replace(&mut self.all, vec![landmark]);
-        landmark.since != before.first().map(|it| it.since).unwrap_or_default()
+        std::mem::replace(&mut self.told, landmark.since) != landmark.since
     }
 }
 
@@ -90,6 +109,11 @@ impl Client {
         self.0.around.directory.node().ledger()
     }
 
+    /// A host says this once it has [learnt](Self::learn_landmarks) what its disk has. No group counts it as heard before.
+    pub fn note_recalled(&self) {
+        self.0.around.has_recalled.store(true, SeqCst);
+    }
+
     /// Each with its group.
     pub fn landmarks(&self) -> Vec<(usize, Landmark)> {
         let each = self.0.around.landmarks.iter().enumerate();
@@ -101,5 +125,24 @@ impl Client {
         for &(group, landmark) in landmarks.iter().filter(|(group, _)| *group < self.groups()) {
             self.0.around.landmarks[group].lock().learn(landmark);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// B3033.
+    #[test]
+    fn a_leaders_word_of_a_forcing_is_news_though_a_peer_has_told_of_it() {
+        let landmark = |index, since| Landmark {
+            entry: Milestone { index, author: [1; 4] },
+            since: ForceId([since; 8]),
+        };
+        let mut landmarks = Landmarks::default();
+        assert!(!landmarks.replace(0, landmark(1, 0)));
+        landmarks.learn(landmark(2, 1));
+        assert!(landmarks.replace(landmarks.edition, landmark(3, 1)));
+        assert!(!landmarks.replace(landmarks.edition, landmark(4, 1)));
     }
 }

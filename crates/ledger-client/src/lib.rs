@@ -56,7 +56,7 @@ pub use client::{Client, ClientConfig};
 pub use forerunners::Account;
 pub use host_book::{Billed, DrainTurn, HostBook, MAX_COUNTERS};
 pub use inquiry::HistoryError;
-pub use landmarks::{Greeting, Landmark, MAX_LANDMARKS};
+pub use landmarks::{Greeting, Landmark, Landmarks, MAX_ENDED_EPOCHS, MAX_LANDMARKS};
 pub use majority::is_majority;
 pub use orders::{ForceId, Forcing, Order, Waiver};
 pub use pipe::{Outcome, Outcomes, Pipe, Rider};

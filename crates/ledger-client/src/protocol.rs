@@ -1,6 +1,6 @@
 //! What clients and replicas say to each other.
 //!
-//! A client keeps a link to every replica of each group that it attends. Each replica tells it, in a [`Notice`], whether it
+//! A client keeps a link to every replica of each group that it attends, and a host to every group. Each replica tells it, in a [`Notice`], whether it
 //! leads, and the client sends its [`Batch`]es to the one that leads in the highest term. A leader answers a
 //! link's batches of each [`Lane`] in order, and answers none once its [`Tenure`] has ended.
 //!
@@ -302,6 +302,8 @@ pub enum ToClient {
         edition: u64,
         landmark: Landmark,
     },
+    /// From level 10 on. The epochs that the group has ended, which a host gives back if it loses that.
+    Ended(Vec<ForceId>),
 }
 
 /// Sent when a link opens, and whenever it changes.
@@ -375,7 +377,7 @@ pub enum Write {
     Doubt(TenantId, Generation),
     /// From level 8 on. `SetDraining`, unless that would undo an order that has come since this turn.
     SetDrainingIn(HostName, bool, DrainTurn),
-    /// From level 8 on, and a leader's own. Hosts that it has heard.
+    /// From level 8 on. Hosts that a leader has heard, or that an operator who forces the group knows of.
     Enrol(Vec<HostName>),
     /// From level 8 on, and only from that host. The counts of usage that it now holds.
     NoteBilled(HostName, Billed),
@@ -459,7 +461,6 @@ impl Write {
                 | Self::Collected(..)
                 | Self::Rows(..)
                 | Self::Reopen
-                | Self::Enrol(_)
         )
     }
 }

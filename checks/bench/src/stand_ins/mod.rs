@@ -120,6 +120,7 @@ impl Load {
         let me = Owner { host: host.clone(), address, run };
         let config = ClientConfig { presence: Some(me.clone()) };
         let client = Client::start(machine.clone(), node.clone(), bundle.ledger, config);
+        client.note_recalled();
         let mut tenants = Vec::new();
         for number in 0..self.tenants {
             let name = format!("t{run:.12}-{number}").parse()?;

@@ -148,10 +148,8 @@ impl Dispute {
     ) -> Option<Self> {
         let (places, mut seen): (Vec<_>, Vec<_>) = seen.into_iter().unzip();
         let tenant = seen.first().or(in_ledger.as_ref())?.head().tenant();
-        match &in_ledger {
-            Some(lineage) if lineage.head().is_deleted() => return None,
-            None if seen.iter().all(|lineage| lineage.head().is_deleted()) => return None,
-            _ => {}
+        if in_ledger.as_ref().is_some_and(|it| it.head().is_deleted()) {
+            return None;
         }
         let by_itself = in_ledger.clone().filter(|_| !has_history);
         // Newest first, so that each one that is learnt from can lead on to the next.
@@ -250,6 +248,11 @@ impl Dispute {
     /// Whether the ledger's own head cannot be booted, though no later one may be known.
     fn fails_its_check(&self) -> bool {
         self.force.is_some() && (self.is_ahead || !self.silent.is_empty() || !self.forgetful.is_empty())
+    }
+
+    /// Whether every host that knows the tenant has seen it deleted, and the ledger does not know it.
+    pub(super) fn is_only_of_a_tombstone(&self) -> bool {
+        self.heads().all(|it| it.head().is_deleted())
     }
 
     pub(super) fn stands(&self) -> bool {

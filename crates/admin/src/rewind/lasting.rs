@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
-use keelbox_chain::{Head, HostName, Lineage};
+use keelbox_chain::{Head, HostName, Lineage, TenantName};
 use keelbox_enclave::admin::Order;
+use keelbox_ledger_client::{About, ForceId};
+use tokio::time::Instant;
 
 use super::{LEDGER_WENT_BACK, WENT_BACK_ADVICE};
 use crate::{Admin, Code, ORDER, Place, QUESTION};
@@ -13,7 +15,47 @@ use crate::{Admin, Code, ORDER, Place, QUESTION};
 /// As for a write, so that one lost disk loses nothing.
 const KEEPERS: usize = 2;
 
+/// A group's newest forcing, as a command began.
+pub(crate) struct Epoch {
+    force: ForceId,
+    asked_at: Instant,
+}
+
 impl Admin {
+    /// The epoch of `head`, which has just been read.
+    pub(crate) async fn epoch_of(&self, head: &Head) -> Result<Epoch> {
+        let (name, asked_at) = (&head.descriptor().name, Instant::now());
+        let force = self.newest_forcing(name).await?;
+        // The ledger may have been exchanged between the two reads.
+        if force != ForceId::default() && self.may_have_restarted(name, asked_at) {
+            ensure!(
+                self.any_head(name).await?.is_some_and(|it| it.fence == head.fence),
+                Code::Unavailable
+                    .saying(format!("{name} has just changed, so nothing was done; give the order again"))
+            );
+        }
+        Ok(Epoch { force, asked_at })
+    }
+
+    /// Fails if the group has been forced since. Its fences may then be of another history, and old orders' work.
+    pub(crate) async fn require_same_epoch(&self, name: &TenantName, epoch: &Epoch) -> Result<()> {
+        ensure!(
+            !self.may_have_restarted(name, epoch.asked_at) || self.newest_forcing(name).await? == epoch.force,
+            Code::Unavailable.saying(format!(
+                "{LEDGER_WENT_BACK}, so {name} may or may not have been changed; give the order again once it is served"
+            ))
+        );
+        Ok(())
+    }
+
+    fn may_have_restarted(&self, name: &TenantName, since: Instant) -> bool {
+        self.ledger.linked_for(self.ledger.group_of(name)) <= since.elapsed()
+    }
+
+    async fn newest_forcing(&self, name: &TenantName) -> Result<ForceId> {
+        Ok(self.of_ledger(self.ledger.roll(self.ledger.group_of(name), About::Nothing)).await?.newest)
+    }
+
     /// Returns once `head`'s fence is on as many hosts' disks as a write would be. Other hosts stand in for holders that
     /// are down, since every host is heard after a forcing.
     pub(crate) async fn make_lasting(&self, head: &Head) -> Result<()> {

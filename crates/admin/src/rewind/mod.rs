@@ -162,6 +162,10 @@ impl Admin {
             let Some(mut dispute) = Dispute::new(in_ledger, has_history, seen, places, force) else {
                 continue;
             };
+            // A deletion gives up whatever its holders had, so one that is revoked need not answer.
+            if dispute.is_only_of_a_tombstone() {
+                dispute.silent.retain(|host| !self.is_revoked(host));
+            }
             // A lost fence may have made any host a holder.
             let (is_open, holders) = (force.is_some() || end.is_none(), dispute.holders());
             dispute.silent.extend(silent.iter().filter(|_| is_open).cloned());
@@ -184,11 +188,12 @@ impl Admin {
                 dispute.lost.is_empty() && dispute.stands() && self.any_head(&name).await? != head;
             tenants.extend((dispute.stands() && !has_booted).then_some(dispute));
         }
-        Ok(Disputed {
-            name,
-            living: head.filter(|head| !head.is_deleted()).map(|head| head.tenant()),
-            tenants,
-        })
+        let living = head.filter(|head| !head.is_deleted()).map(|head| head.tenant());
+        // The ledger takes no tombstone under a name that another tenant has for good.
+        if living.is_some_and(|living| tenants.iter().all(|it| it.tenant != living)) {
+            tenants.retain(|it| !it.is_only_of_a_tombstone());
+        }
+        Ok(Disputed { name, living, tenants })
     }
 
     /// The ledger's head of `tenant`, given its head of the name.

@@ -2,16 +2,15 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Error, Result, anyhow};
+use anyhow::{Error, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use keelbox_chain::{HostName, TenantName};
-use keelbox_enclave::admin::require_free;
-use keelbox_ledger_client::{About, GroupStatus};
-use keelbox_seal::Power;
+use keelbox_chain::{HostName, TenantId, TenantName};
+use keelbox_enclave::admin::{Lost, require_free};
+use keelbox_ledger_client::{About, ForceId, GroupStatus};
 use tokio::time::{Instant, sleep};
 
 use super::{LEDGER_WENT_BACK, NAMES_AT_ONCE};
-use crate::{Admin, Code, QUESTION, ledger::forcings};
+use crate::{Admin, Code, ORDER, QUESTION, ledger::forcings};
 
 const RETRY: Duration = Duration::from_millis(200);
 
@@ -23,25 +22,6 @@ pub(super) fn is_kept(keeper: &HostName, name: &TenantName) -> Error {
 }
 
 impl Admin {
-    /// Before a name is denied. A leader that has just begun may not have the landmarks of the hosts that run.
-    pub(crate) async fn require_unknown(&self, name: &TenantName) -> Result<()> {
-        if self.identity.peer.role.may(Power::Look) {
-            self.of_ledger(self.until_hosts_are_heard(self.ledger.group_of(name))).await?;
-        }
-        self.require_not_lost(std::slice::from_ref(name)).await
-    }
-
-    async fn until_hosts_are_heard(&self, group: usize) {
-        while self.ledger.settled_for(group).await.is_zero() {
-            let heard = self.ledger.heard_by(group).await;
-            let places = self.places(std::iter::empty(), &[]);
-            if !places.is_empty() && places.iter().all(|place| heard.iter().any(|it| it.host == place.host)) {
-                return;
-            }
-            sleep(RETRY).await;
-        }
-    }
-
     /// Fails if any of `names` may be that of a lost tenant. It waits as long as a running host takes to be heard.
     pub(super) async fn require_free(&self, names: &[TenantName]) -> Result<()> {
         let began = Instant::now();
@@ -58,6 +38,34 @@ impl Admin {
         };
         let checks = Vec::from_iter(names.iter().cloned().map(check));
         stream::iter(checks).buffer_unordered(NAMES_AT_ONCE).try_collect().await
+    }
+
+    /// For the ids of counts that no account has. Fails if any may be of a tenant that a reinstatement would bring back.
+    pub(crate) async fn require_accounts_whole(&self, strays: &BTreeSet<TenantId>) -> Result<()> {
+        let ask = |group| self.ledger.roll(group, About::Nothing);
+        let rolls = self
+            .of_ledger(join_all((0..self.ledger.groups()).filter(|_| !strays.is_empty()).map(ask)))
+            .await?;
+        if rolls.iter().all(|it| it.newest == ForceId::default()) {
+            return Ok(());
+        }
+        let mut is_short = rolls.iter().any(|it| !it.unheard.is_empty());
+        let places = self.running_places().await?;
+        for Lost { head, refuses, .. } in
+            self.lost(&places, None, ORDER).await.into_iter().flat_map(|it| it.lost)
+        {
+            let name = &head.descriptor().name;
+            is_short = is_short
+                || strays.contains(&head.tenant())
+                    && (refuses || self.any_head(name).await?.is_none_or(|it| it.is_deleted()));
+        }
+        ensure!(
+            !is_short,
+            Code::Unavailable.saying(format!(
+                "{LEDGER_WENT_BACK}, and has lost tenants that have counts; start every host, and run `keelbox reinstate`"
+            ))
+        );
+        Ok(())
     }
 
     /// One that `host` has last reported, and that the ledger still lacks.

@@ -122,7 +122,7 @@ impl Env {
         self.require_nothing_beyond(&head).await
     }
 
-    /// Fails unless every host answers, no holder has a commit past `head`, and nobody has seen a head that the ledger lacks.
+    /// Fails unless every host answers or is revoked, no holder has a commit past `head`, and nobody has seen a head that the ledger lacks.
     pub(super) async fn require_nothing_beyond(&self, head: &Head) -> Result<(), Error> {
         let (answers, seen) =
             tokio::join!(self.hear_holders(head, head.descriptor().holders()), self.mirrors.canvass(head));
@@ -132,12 +132,21 @@ impl Env {
             self.read_head(&head.descriptor().name).await?;
         }
         let unless_unread = |it: Beyond| if it.is_unread() { Err(stamps::unread()) } else { Ok(it) };
-        let answers =
+        let mut answers =
             Vec::from_iter(answers.into_iter().map(|(host, it)| (host, it.and_then(unless_unread))));
+        // With fewer, revoking a host would give up writes in silence.
+        if answers.iter().filter(|(_, it)| it.as_ref().is_ok_and(|it| it.has_head)).count() >= 2 {
+            answers.retain(|(host, it)| it.is_ok() || !self.ledger.revoked().borrow().contains(*host));
+        }
         let ahead = answers.iter().filter_map(|(host, beyond)| Some((beyond.as_ref().ok()?.newest?, host)));
         let ahead = ahead.max_by_key(|(it, _)| (it.segment.generation, it.number));
-        let failed =
-            answers.iter().filter_map(|(host, it)| Some(format!("{host} has not: {}", it.as_ref().err()?)));
+        let failed = answers.iter().filter_map(|(host, it)| {
+            let error = it.as_ref().err()?;
+            Some(match self.ledger.revoked().borrow().contains(*host) {
+                true => format!("{host} is revoked, and may have had writes that no other has: see `keelbox reinstate --without`"),
+                false => format!("{host} has not: {error}"),
+            })
+        });
         let silent =
             Vec::from_iter(seen.iter().filter(|(_, it)| it.is_none()).map(|(host, _)| host.as_str()));
         let silent = (!silent.is_empty()).then(|| format!("there is no answer from {}", silent.join(", ")));

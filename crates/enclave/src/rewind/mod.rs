@@ -103,13 +103,32 @@ impl Env {
     /// The heads of these names, or of all, that this host has seen published and that the ledger lacks now.
     pub async fn recheck(&self, names: Option<&[TenantName]>) -> Vec<Lost> {
         let seen = self.mirrors.seen();
-        let Some(names) = names else {
-            self.mirrors.check_heads().await;
-            return seen.at_least().lost();
+        let (mut lost, names) = match names {
+            Some(names) => {
+                let known = Vec::from_iter(names.iter().filter(|name| seen.at_least().knows(name)).cloned());
+                let readings = join_all(known.iter().map(|name| self.mirrors.read_head(name))).await;
+                (Vec::from_iter(readings.into_iter().flat_map(|it| it.lost)), known)
+            }
+            None => {
+                self.mirrors.check_heads().await;
+                (seen.at_least().lost(), seen.at_least().names())
+            }
         };
-        let known = names.iter().filter(|name| seen.at_least().knows(name));
-        let readings = join_all(known.map(|name| self.mirrors.read_head(name))).await;
-        readings.into_iter().flat_map(|it| it.lost).collect()
+        let heads = names.iter().flat_map(|name| seen.at_least().named(name)).map(|it| it.head().clone());
+        let tombstones = Vec::from_iter(heads.filter(Head::is_deleted).map(|it| self.lost_tombstone(it)));
+        lost.extend(join_all(tombstones).await.into_iter().flatten());
+        lost
+    }
+
+    /// It refuses nobody. But until the ledger has it again, an old disk could bring its tenant back, and its bill has no account.
+    async fn lost_tombstone(&self, head: Head) -> Option<Lost> {
+        let can_sign =
+            head.descriptor().holders().any(|it| *it == self.me.host) && self.mirrors.key_of(&head).is_ok();
+        (can_sign && !self.ledger.has_chain(&head.descriptor().name, head.tenant()).await).then_some(Lost {
+            head,
+            in_ledger: None,
+            refuses: false,
+        })
     }
 }
 

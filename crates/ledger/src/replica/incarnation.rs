@@ -28,6 +28,7 @@ use super::{
     duties,
     election::{HEARTBEAT, LOYALTY},
     group::Group,
+    landmarks::WaitForHosts,
     leader::{self, Leader},
     messages,
     network::Network,
@@ -85,6 +86,7 @@ pub(super) struct Incarnation {
     pub debts: Mutex<Vec<Forcing>>,
     /// The process of each host whose landmarks this start has last passed as a witness.
     pub cleared: Mutex<std::collections::BTreeMap<String, keelbox_chain::RunId>>,
+    pub wait: WaitForHosts,
     pub elections: Elections,
     /// When it last led or heard a leader.
     pub led_at: Mutex<Option<Instant>>,
@@ -127,6 +129,7 @@ impl Incarnation {
             admitted: Admitted::default(),
             debts: Mutex::default(),
             cleared: Mutex::default(),
+            wait: WaitForHosts::default(),
             elections: Elections::default(),
             led_at: Mutex::default(),
             raft_began: OnceLock::new(),
@@ -195,6 +198,7 @@ impl Incarnation {
             ended = self.store.do_chores(chores, raft, || self.slowest_follower()) => ended,
             error = self.witness.failed() => Err(error),
             ended = duties::run(self, raft) => ended,
+            never = self.wait_for_hosts() => never,
             Err(error) = self.become_witness(raft), if self.has_witnesses() => Err(error),
             Err(error) = self.recover_disk(), if self.store.lost.is_set() => Err(error),
             ended = self.excuse_the_silent(), if self.has_witnesses() => ended,

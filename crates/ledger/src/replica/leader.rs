@@ -34,7 +34,7 @@ use super::{
 };
 use crate::{
     LedgerTime,
-    protocol::{Answer, FIRST_GROUP, Laden, Tenure, Term, Write},
+    protocol::{Answer, Laden, Tenure, Term, Write},
     raft::{Encoded, Raft, term_of},
     state::{Command, MAX_TIME_STEP},
 };
@@ -94,6 +94,11 @@ impl Leader {
         let (done, answers) = oneshot::channel();
         errands.add(Errand { submission: Submission { writes, done }, heads });
         answers
+    }
+
+    /// Returns once the tenure is over.
+    pub async fn ended(&self) {
+        self.submissions.closed().await;
     }
 
     pub fn propose(&self, submission: Submission) {
@@ -366,7 +371,7 @@ impl Proposer<'_> {
 
     /// A write with the hosts that have been heard, and that the book lacks.
     fn enrolment(&mut self) -> Option<Write> {
-        if self.incarnation.group.number != FIRST_GROUP || self.last_enrolment.elapsed() < IDLE_ENTRY {
+        if self.last_enrolment.elapsed() < IDLE_ENTRY {
             return None;
         }
         self.last_enrolment = Instant::now();
@@ -378,6 +383,7 @@ impl Proposer<'_> {
 
     /// A write with the starts and the hosts that the log has yet to name.
     fn muster(&self) -> Option<Write> {
+        self.incarnation.wait.ended.get()?;
         let (state, presence) = (self.incarnation.store.state.lock(), self.leader.presence.lock());
         let hosts = state.stored.rewinds.muster.news(&self.starts, presence.hosts())?;
         Some(Write::Muster(self.starts.clone(), hosts))

@@ -47,7 +47,7 @@ pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
         }
         Read::Unchecked { host, after } => Answer::Unchecked(state.unchecked(host.as_ref(), after.as_ref())),
         Read::Roll { about, asker } => Answer::Roll(Box::new(state.roll(&about, asker.as_ref()))),
-        Read::Mustered(host) => Answer::Flag(state.stored.rewinds.muster.has_heard(&host)),
+        Read::Mustered(host) => Answer::Flag(state.stored.rewinds.muster.heard.contains(&host)),
         Read::Runs(runs) => {
             let presence = leader.presence.lock();
             Answer::Runs(runs.iter().map(|run| presence.run_state(run)).collect())

@@ -4,11 +4,13 @@
 //! forcing. Forcings cut a group's past into **epochs**, and a landmark names its own. A forcing ends the epoch that it is made
 //! in, and any lost one that a host has named. An ended epoch forces nothing more, whichever old disk of a host speaks of it.
 
+mod gathering;
 mod muster;
 mod roll_call;
 
 use std::collections::BTreeSet;
 
+pub use gathering::{Gathering, HOSTS_WAIT};
 use keelbox_ledger_client::{ForceId, Landmark};
 pub(crate) use muster::Muster;
 pub use roll_call::RollCall;
@@ -19,7 +21,7 @@ use crate::Timeline;
 #[derive(Clone, Debug, Default)]
 pub struct Epochs {
     pub newest: ForceId,
-    ended: BTreeSet<ForceId>,
+    pub ended: BTreeSet<ForceId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,7 +1,8 @@
 //! The hosts that a group has heard since it could last have gone back.
 //!
 //! A running replica forgets nothing, so a group cannot go back while a majority of it runs on. The log therefore names the
-//! members' starts. When most of them have changed at once, the hosts that it had heard count no more.
+//! members' starts. When most of them have changed at once, the hosts that it had heard count no more. A leader
+//! names such starts only once its [wait for hosts](super::gathering) is over, so that entry ends the wait on every replica.
 
 use std::collections::BTreeSet;
 
@@ -12,12 +13,16 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Muster {
     starts: Option<Starts>,
-    heard: BTreeSet<HostName>,
+    pub heard: BTreeSet<HostName>,
 }
 
 impl Muster {
-    pub fn has_heard(&self, host: &HostName) -> bool {
-        self.heard.contains(host)
+    /// Whether a majority has run on from the starts that the log names to these.
+    pub fn is_of(&self, starts: &Starts) -> bool {
+        let runs_on = |&member: &usize| {
+            starts.of(member).is_some_and(|it| self.starts.as_ref().and_then(|it| it.of(member)) == Some(it))
+        };
+        (0..starts.members()).filter(runs_on).count() > starts.members() / 2
     }
 
     /// Those of a leader's `hosts` that it must write with its `starts`, or `None` if the log has all that.
@@ -32,13 +37,10 @@ impl Muster {
     }
 
     pub fn take(&mut self, starts: &Starts, hosts: &[HostName]) {
-        let before = self.starts.replace(starts.clone());
-        let runs_on = |&member: &usize| {
-            starts.of(member).is_some_and(|it| before.as_ref().and_then(|it| it.of(member)) == Some(it))
-        };
-        if (0..starts.members()).filter(runs_on).count() <= starts.members() / 2 {
+        if !self.is_of(starts) {
             self.heard.clear();
         }
+        self.starts = Some(starts.clone());
         self.heard.extend(hosts.iter().cloned());
     }
 }

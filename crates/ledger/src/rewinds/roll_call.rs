@@ -20,7 +20,7 @@ pub struct RollCall {
 }
 
 impl RollCall {
-    /// `listed` gives the hosts that the group knows by itself. Once all have been heard, none is called before the next forcing.
+    /// `listed` gives the hosts that the group knows by itself. Once all have been heard, only a [latecomer](Self::take_late) calls more.
     pub fn unheard(
         &self,
         newest: ForceId,
@@ -57,6 +57,20 @@ impl RollCall {
         }
         self.called = &unheard | others;
         self.heard.insert(host.clone());
+    }
+
+    /// Whether the group has been forced, and has no inventory of `host` since.
+    pub fn lacks(&self, newest: ForceId, host: &HostName) -> bool {
+        newest != ForceId::default() && (self.force != newest || !self.heard.contains(host))
+    }
+
+    /// For an inventory that came when the roll looked complete, as it does if the first hosts had lost their disks too. It calls
+    /// the hosts that the group has lost.
+    pub fn take_late(&mut self, newest: ForceId, listed: &BTreeSet<HostName>, inventory: &Inventory) {
+        if inventory.since == Some(newest) && self.lacks(newest, &inventory.host) {
+            self.called.extend(&inventory.others - listed);
+            self.heard.insert(inventory.host.clone());
+        }
     }
 
     pub fn keepers_of<'a>(&'a self, name: &TenantName) -> impl Iterator<Item = (&'a HostName, TenantId)> {

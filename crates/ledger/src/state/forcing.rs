@@ -8,7 +8,10 @@ use std::{collections::BTreeSet, ops::Bound};
 
 use keelbox_chain::{FenceKind, Generation, Head, HostName, TenantId, TenantName};
 use keelbox_ledger_client::{About, ForceId, Forcing, Inventory, Landmark, Roll};
-use keelbox_machine::planted::{self, Bug};
+use keelbox_machine::{
+    level::Level,
+    planted::{self, Bug},
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Change, State};
@@ -87,7 +90,7 @@ impl State {
         self.stored.chains.iter().take(chains as usize).map(|it| &it.head).filter(|it| !it.is_deleted())
     }
 
-    fn epochs(&self) -> Epochs {
+    pub(crate) fn epochs(&self) -> Epochs {
         Epochs::new(self.stored.forced.records.iter().map(|it| it.id), self.stored.rewinds.lost.clone())
     }
 
@@ -139,15 +142,22 @@ impl State {
         Answer::Flag(true)
     }
 
-    /// Only the first group enrols hosts.
     fn listed_hosts(&self) -> BTreeSet<HostName> {
         let holders = self.by_host.keys().filter(|it| self.has_copy_on(it));
         holders.chain(&self.stored.hosts.enrolled).cloned().collect()
     }
 
+    /// Those that may have a landmark of this group.
+    pub(crate) fn known_hosts(&self) -> BTreeSet<HostName> {
+        &(&self.listed_hosts() | &self.stored.rewinds.muster.heard) - &self.stored.revoked
+    }
+
     pub(super) fn take_inventory(&mut self, inventory: &Inventory) -> Answer {
         let mut roll_call = std::mem::take(&mut self.stored.rewinds.roll_call);
         roll_call.take(self.stored.forced.newest(), || self.listed_hosts(), &self.stored.revoked, inventory);
+        if self.stored.level >= Level::TEN {
+            roll_call.take_late(self.stored.forced.newest(), &self.listed_hosts(), inventory);
+        }
         self.stored.rewinds.roll_call = roll_call;
         Answer::Flag(true)
     }
@@ -171,7 +181,12 @@ impl State {
             }
             About::Nothing => Vec::new(),
         };
-        Roll { newest, unheard: roll_call.unheard(newest, || self.listed_hosts(), revoked, asker), kept }
+        let mut unheard = roll_call.unheard(newest, || self.listed_hosts(), revoked, asker);
+        // A latecomer is asked for its inventory, and holds nothing up.
+        if self.stored.level >= Level::TEN && matches!(about, About::Keeper(_)) {
+            unheard.extend(asker.filter(|it| roll_call.lacks(newest, it)).cloned());
+        }
+        Roll { newest, unheard, kept }
     }
 
     pub(crate) fn is_unchecked(&self, head: &Head) -> bool {

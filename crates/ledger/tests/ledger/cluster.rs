@@ -130,7 +130,7 @@ impl Cluster {
     /// Another process of the host that owns every tenant, with a `place` of its own in the network.
     pub fn owner_at(&self, place: &str) -> Client {
         let node = node_at(place, &self.net, &self.authority, Peer::new(Role::Enclave, "host"));
-        Client::start(node.machine().clone(), node, self.layout.clone(), ClientConfig::default())
+        start_client(node, Role::Enclave, &self.layout, ClientConfig::default())
     }
 
     pub fn revocation(&self, signer: Role, host: &str) -> Revocation {
@@ -314,8 +314,16 @@ fn connect(
     peer: Peer,
     config: ClientConfig,
 ) -> Client {
-    let node = node(net, authority, peer);
-    Client::start(node.machine().clone(), node, layout.clone(), config)
+    start_client(node(net, authority, peer.clone()), peer.role, layout, config)
+}
+
+/// An enclave's gives its landmarks, or the group would wait for it as for a dead host.
+fn start_client(node: Node, role: Role, layout: &LedgerLayout, config: ClientConfig) -> Client {
+    let client = Client::start(node.machine().clone(), node, layout.clone(), config);
+    if role == Role::Enclave {
+        client.note_recalled();
+    }
+    client
 }
 
 fn node(net: &Network, authority: &Authority, peer: Peer) -> Node {

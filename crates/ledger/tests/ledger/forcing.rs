@@ -20,7 +20,7 @@ use crate::{
 };
 
 impl Cluster {
-    fn administrator(&self) -> Client {
+    pub fn administrator(&self) -> Client {
         self.connect(Role::Administrator, "admin", ClientConfig::default())
     }
 
@@ -41,7 +41,7 @@ impl Cluster {
         .await
     }
 
-    async fn restart_with_empty(&mut self, emptied: &[usize]) {
+    pub async fn restart_with_empty(&mut self, emptied: &[usize]) {
         for member in 0..self.members.len() {
             if self.members[member].running.is_some() {
                 self.kill(member);
@@ -53,7 +53,7 @@ impl Cluster {
     }
 
     /// Whether a witness testifies to this run of a host.
-    async fn testifies(&self, member: usize, run: u8, landmarks: &[Landmark]) -> bool {
+    pub async fn testifies(&self, member: usize, run: u8, landmarks: &[Landmark]) -> bool {
         let (to, service) = (&self.layout.replicas[member], service_of(WITNESS_SERVICE, 0));
         let (node, peer) = (self.node(Peer::new(Role::Enclave, "host")), Peer::new(Role::Ledger, &to.name));
         let greeting = Greeting { landmarks: landmarks.to_vec(), run: Some(RunId([run; 16])) };

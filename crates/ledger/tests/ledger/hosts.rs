@@ -106,9 +106,9 @@ fn attended(client: &Client) -> Vec<usize> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_idle_hosts_links_and_traffic_do_not_grow_with_the_fleet() {
+async fn an_idle_hosts_traffic_does_not_grow_with_the_hosts_and_hardly_with_the_groups() {
     let mut costs = Vec::new();
-    for (groups, others) in [(2, 1), (8, 40)] {
+    for (groups, others) in [(2, 1), (2, 40), (8, 40)] {
         let cluster = Cluster::with(3, groups, |_| ()).await;
         let _others: Vec<_> = (0..others).map(|it| cluster.host(&format!("other-{it}"), it + 2)).collect();
         let mut names = (0..).map(|number| format!("t{number}"));
@@ -136,6 +136,8 @@ async fn an_idle_hosts_links_and_traffic_do_not_grow_with_the_fleet() {
         until(|| attended(&client) == [0]).await;
     }
     assert!(costs[1] <= costs[0] * 21 / 20, "{costs:?}");
+    // Six groups that it watches cost less than one of the two that it attends.
+    assert!(costs[2] - costs[1] < costs[1] / 2, "{costs:?}");
 }
 
 #[tokio::test(start_paused = true)]

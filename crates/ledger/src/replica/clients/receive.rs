@@ -11,7 +11,10 @@ use tokio::{
 };
 
 use super::{Arrival, Connection, Leader, REVIEW};
-use crate::protocol::{Batch, HEARTBEAT, MAX_BATCH_OPS, Members, Tenure, ToReplica};
+use crate::{
+    protocol::{Batch, HEARTBEAT, MAX_BATCH_OPS, Members, Tenure, ToReplica},
+    replica::reach::WINDOW,
+};
 
 /// A link is closed after this many reviews without a message.
 const SILENT_REVIEWS: u32 = 10;
@@ -58,9 +61,10 @@ impl Connection<'_> {
                     if self.peer.role != Role::Enclave || landmarks.len() > MAX_LANDMARKS {
                         return Err(io::Error::other("only a host may give landmarks, and only a few"));
                     }
+                    let host = self.peer.name.parse().map_err(io::Error::other)?;
                     // A tenure that ends first takes no more batches, and the next one is given these again.
                     if let Some(leader) = leader
-                        && self.incarnation.judge_landmarks(&leader, &landmarks).await.is_some()
+                        && self.incarnation.judge_landmarks(&leader, host, &landmarks).await.is_some()
                     {
                         *self.passed.lock() = Some((leader.tenure, edition));
                     }
@@ -103,8 +107,10 @@ impl Connection<'_> {
         {
             return;
         }
-        *noted = Some((at, news));
-        self.incarnation.words.lock().hear(&self.peer.name, unreachable, at);
+        // A host that only watches the group speaks seldom, and has no say in who leads it.
+        if noted.replace((at, news)).is_some_and(|(then, _)| at - then <= WINDOW) {
+            self.incarnation.words.lock().hear(&self.peer.name, unreachable, at);
+        }
         if let Some((leader, owner)) = leader.zip(self.owner.as_ref()) {
             leader.presence.lock().hear(owner, self.number);
         }

@@ -3,7 +3,8 @@
 use std::{io, pin::Pin};
 
 use futures::FutureExt;
-use keelbox_ledger_client::{Landmark, Reading};
+use keelbox_ledger_client::{ForceId, Landmark, MAX_ENDED_EPOCHS, Reading};
+use keelbox_machine::level::Level;
 use keelbox_seal::{Power, Role};
 use keelbox_wire::Sender;
 use tokio::time::{Instant, MissedTickBehavior};
@@ -31,7 +32,7 @@ impl Connection<'_> {
         reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut told, mut is_review_due) = (None, true);
         let mut decrees_told = 0;
-        let mut milestone_told = None;
+        let (mut milestone_told, mut epoch_told) = (None, ForceId::default());
         loop {
             if std::mem::take(&mut is_review_due) {
                 let notice = self.notice(leaders.borrow_and_update().as_ref().map(|leader| leader.tenure));
@@ -45,6 +46,14 @@ impl Connection<'_> {
             }
             self.tell_decrees(&mut sender, &mut decrees_told)?;
             self.tell_milestone(&mut sender, &mut milestone_told)?;
+            if let Some((_, (Landmark { since, .. }, Some(_)))) = milestone_told
+                && since != epoch_told
+                && self.incarnation.group.process.machine.levels.allow(Level::TEN)
+            {
+                let ended = self.incarnation.store.state.lock().epochs().ended;
+                sender.feed(&ToClient::Ended(ended.into_iter().take(MAX_ENDED_EPOCHS).collect()))?;
+                epoch_told = since;
+            }
             sender.flush().await?;
             tokio::select! {
                 biased;

@@ -11,7 +11,7 @@ use keelbox_ledger_client::{MAX_KEPT, RegisterNote};
 use keelbox_seal::{Decree, Power, Role};
 use tokio::sync::mpsc;
 
-use super::{Arrival, Connection, Pending, Step};
+use super::{Arrival, Connection, Leader, Pending, Step};
 use crate::{
     State, Verdict,
     protocol::{Answer, Batch, FIRST_GROUP, Lane, MAX_PAGE_HEADS, MAX_WRITE_DECREES, Op, Read, Write},
@@ -26,6 +26,9 @@ impl Connection<'_> {
     ) -> io::Result<()> {
         while let Some(Arrival { batch: Batch { id, lane, mut ops, .. }, at, leader }) = arrivals.recv().await
         {
+            if !self.incarnation.wait.ended.initialized() && !self.await_hosts(&leader, &ops).await {
+                continue;
+            }
             self.incarnation.group.metrics.batches.inc();
             if ops.iter().any(is_live_traffic) {
                 self.is_serving.store(true, Relaxed);
@@ -69,6 +72,24 @@ impl Connection<'_> {
         Ok(())
     }
 
+    /// Holds a batch for as long as the group waits for its hosts. False if the tenure ends first.
+    async fn await_hosts(&self, leader: &Leader, ops: &[Op]) -> bool {
+        let wait = &self.incarnation.wait;
+        // Only the operator's list of hosts goes ahead, since a group that has lost its disks is waiting for that.
+        for op in ops.iter().filter(|_| self.peer.role.may(Power::Operate)) {
+            if let Op::Write(hosts @ Write::Enrol(_)) = op
+                && leader.submit(vec![hosts.clone()]).await.is_ok()
+            {
+                wait.gathering.lock().is_told_hosts = true;
+            }
+        }
+        tokio::select! {
+            biased;
+            _ = wait.ended.wait() => true,
+            () = leader.ended() => false,
+        }
+    }
+
     /// For each fence, whether its signature is bad. Its chain's head checks that it names the right key.
     async fn check_fences(&self, ops: &[Op], serving: bool) -> Vec<bool> {
         let fences: Vec<_> = ops.iter().filter_map(Op::fence).cloned().collect();
@@ -104,6 +125,7 @@ impl Connection<'_> {
     fn refusal(&self, op: &Op, forged: &mut impl Iterator<Item = bool>) -> Option<Answer> {
         let is_first_group = self.incarnation.group.number == FIRST_GROUP;
         let allowed = match (self.peer.role, op) {
+            (role, Op::Write(Write::Enrol(_))) => role.may(Power::Operate),
             (_, Op::Write(write)) if write.is_leaders_own() => false,
             (_, Op::Write(Write::RevokeUnsigned(_))) => false,
             (Role::Enclave | Role::Administrator, Op::Write(Write::Revoke(order, _))) => {

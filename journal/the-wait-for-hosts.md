@@ -1,0 +1,47 @@
+# A group that has started waits for its hosts
+
+## The problem
+
+The manual said that one host which has heard a lost entry is enough. [The forcing of a noticed rewind](noticed-rewinds.md) made that true only from the moment at which such a host had been judged. Until then the old ledger served everybody else
+([B3029](bugs/B3029-an-old-owner-outran-the-forcing.md)), and a host with no link to the group was never judged at all ([B3030](bugs/B3030-a-host-told-only-the-groups-that-it-attended.md)).
+The model had the same blind spot: its property began "once a host that knows has been answered".
+
+## When to wait
+
+| Option | Verdict |
+|---|---|
+| Hold every link while any landmark is being judged | It loses to a host whose link is a few milliseconds slower |
+| Wait after every election | An election would cost a dead host's wait, and hosts can cause elections |
+| Always wait a fixed time after most replicas start | It needs no list of hosts, but every power cut would cost all of it |
+| A new record that says the wait is over | It needs level 10, so it would protect nobody until `upgrade finish` |
+| **Withhold the muster** | Built. The log already names the members' starts, and a group cannot go back while most of those run on. So a leader names new starts only once it has heard the hosts, and each replica holds its links until the log names a majority of the present ones. Nothing new is sent or stored |
+
+The limit is 3 s, which is also the grace that a new leader gives hosts before it calls one silent. So a dead owner's tenants would not have moved any sooner.
+Followers count that time too, because the usual leader often takes over just after a start.
+
+A forcing ends the wait, since it makes everything wait for every host. The operator's does so only once the command has named the hosts ([B3031](bugs/B3031-an-empty-host-ended-the-roll-call.md)).
+
+I nearly counted a host as judged on its first message. Its links open before it has read `heads`, so that message was empty. It now sends none until it has read the file.
+
+## Reaching every group
+
+| Option | Verdict |
+|---|---|
+| Dial the other groups when the first one restarts | A group on its own machines can go back alone |
+| Hosts that attend the group wake the others | The only one that attends may be the old owner, which is cut off from them |
+| Attend every group | Ten probes a second to each leader, and one to each follower |
+| One link, to the leader | Each election would cost every host three handshakes |
+| **Keep the links, and probe seldom** | Built. One probe a second to the leader, and one in 5 s to each follower. No follower starts again with the rest while the leader runs on, so the leader's silence is enough to tell |
+
+On the ledger's test network, an idle host sends and receives 119 bytes a second for a group that it watches, and 990 for one that it attends. By count, 300 hosts that watch all three other groups of a default fleet add 1,260 probes a second, and as many answers.
+Attending those would add 10,800. A host with a few dozen tenants attends all four groups anyway, and adds nothing.
+
+A watching host's word on which replicas it can reach is not counted, or idle hosts could outvote those with tenants on who leads.
+
+The rule was first put as "every host that the group or any judged host knows". With every host watching, the second part needs no message: a judged host that knows of a host which the group has lost has itself heard a lost entry, and forces the group.
+That fails only if it crashed within seconds of that host's first start.
+
+## The model
+
+`noticing` now has the wait, links that a host leaves, a file that is unread and later mended, the loss of every disk, and several landmarks for a host. It calls `Gathering` and `Landmarks`.
+It refutes five more shortcuts, which are B3029, B3030, B3031, B3036 and B2700. It still has no commits: an old owner's write is admitted by the same testimony as its read, and the model of a forcing has the rest.
