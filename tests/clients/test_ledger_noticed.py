@@ -154,8 +154,8 @@ def test_a_fresh_file_of_heads_that_cannot_be_read_stops_no_sign_up(labs: Labs) 
 
 
 @pytest.mark.bug("B1961")
-def test_a_loss_that_only_commits_show_stops_their_tenant_and_loses_nothing(labs: Labs) -> None:
-    """A limit: the host's saved landmark is from before the copy, so the group is not forced."""
+def test_a_loss_that_only_commits_show_forces_the_group(labs: Labs) -> None:
+    """The host's saved landmark is from before the copy."""
     lab = labs.start("--copies=1", "--ledger-groups=1", hosts=2, tenants=0)
     early = create(lab, "early", "--host", "host-1")
     lab.insist(early, "SET", "k", "old")
@@ -175,11 +175,8 @@ def test_a_loss_that_only_commits_show_stops_their_tenant_and_loses_nothing(labs
     with ledger_going_back(lab):
         pass
     lab.start("host-1")
-    await_refusal(lab, early)
-    # A host that has just started first waits for the others.
-    eventually(
-        "the lost tenant is denied", lambda: "WRONGPASS" in str(lab.ask(via(late, "host-1"), "GET", "k"))
-    )
+    eventually("the group is forced", lambda: lab.status()["unheard_hosts"] == ["host-0"])
+    assert "host-0 may keep a tenant" in str(lab.ask(via(late, "host-1"), "GET", "k"))
     lab.start("host-0")
     await_refusal(lab, late)
     reinstate(lab)

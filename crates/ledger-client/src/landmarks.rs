@@ -3,13 +3,13 @@
 
 use std::{collections::BTreeMap, io, sync::atomic::Ordering::SeqCst};
 
-use keelbox_chain::{Milestone, RunId};
+use keelbox_chain::{Generation, Milestone, RunId, TenantId};
 use keelbox_seal::LedgerId;
 use keelbox_wire::Link;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::{Client, ForceId, group::Surroundings, witness_protocol::WITNESS_SERVICE};
+use crate::{About, Client, ForceId, group::Surroundings, witness_protocol::WITNESS_SERVICE};
 
 /// The most that a host keeps of one group, and so gives at once.
 pub const MAX_LANDMARKS: usize = 64;
@@ -112,6 +112,15 @@ impl Client {
     /// A host says this once it has [learnt](Self::learn_landmarks) what its disk has. No group counts it as heard before.
     pub fn note_recalled(&self) {
         self.0.around.has_recalled.store(true, SeqCst);
+    }
+
+    /// For a host with proof that `generation` has published more than the ledger's head of it, though its landmarks may be
+    /// too old to show that. It has the group forced, unless that generation has ended. A forcing ends it, so no proof works twice.
+    pub async fn report_loss(&self, group: usize, tenant: TenantId, generation: Generation) {
+        let since = self.roll(group, About::Nothing).await.newest;
+        if self.confirm(group, tenant, generation).await {
+            self.learn_landmarks(&[(group, Landmark { entry: NO_ENTRY, since })]);
+        }
     }
 
     /// Each with its group.

@@ -103,6 +103,13 @@ impl Env {
             let fresh = self.head(name).await?;
             let is_behind = stamp.is_past(generation, &fresh) || (lacks_milestone && fresh == *head);
             if is_behind && fresh.tenant() == head.tenant() && !fresh.is_deleted() {
+                if stamp.is_past(generation, &fresh)
+                    && stamp.released.is_some_and(|it| it.is_of(fresh.generation()))
+                {
+                    self.ledger
+                        .report_loss(self.ledger.group_of(name), fresh.tenant(), fresh.generation())
+                        .await;
+                }
                 self.ledger.doubt(&fresh).await.map_err(Error::try_again)?;
                 return Ok(Some(fresh));
             }
