@@ -13,17 +13,25 @@ The second host started and refused its own tenant, since the ledger had gone ba
 
 Only a landmark forces a group. A host saves its own with each sync of `heads`, every 2 s, and an anchor makes no entry of the log. So its heads and commits can be ahead of the ledger while its landmark is not.
 
-## The limit
+## Fix
 
-The copy must be from the last seconds before every host that now runs was killed or lost its power. Nothing is lost: the other tenant is refused once its host is back, and `reinstate` brings both back. `docs/promises.md` states it.
+Such a host now reads the group's epoch, and has the ledger confirm the generation that has lost records. If that is still open, it gives a landmark of that epoch whose entry no log has, and the leader forces the group.
+A forcing ends every generation, so the same head or commit cannot do it again. That binds the proof to an epoch with no new byte in a stamp.
 
 | Try | Why it fails |
 |---|---|
-| A lost head or commit forces the group | It names no epoch, so a hostile host could force the group again with each replay of it |
+| Any lost head or commit forces the group | It names no epoch, so a hostile host could force the group again with each replay of it |
 | The landmark is written with every head | It narrows a kill's window to an idle entry's 0.5 s. After a power cut the commits are still ahead |
+| Stamps name their epoch | It costs bytes in every commit, and waits for level 10 |
 
-A stamp that named its epoch would close most of the window, at some bytes in every commit. That was not built.
+## What is left
+
+The host needs the ledger's head to see the loss, so this forcing comes after [the wait for hosts](../the-wait-for-hosts.md), and not within it. A lost fence or creation is not taken for proof, since it does not show which generation was open. Those make entries of the log, which a landmark shows unless the host crashed just then.
 
 ## Test
 
-`pytest tests/clients -k B1961` asserts the limit.
+`pytest tests/clients -k B1961`.
+
+## Cost
+
+A loss that stopped one tenant now stops the group's until every host has answered, as any other does.

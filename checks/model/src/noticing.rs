@@ -71,7 +71,8 @@ pub struct Budget {
     pub losses: u8,
     /// Starts with an unread file.
     pub bad_reads: u8,
-    /// The ledger has known host 1 from the beginning.
+    /// The ledger has known host 1 from the beginning, and running hosts reach it in time. Otherwise its wait has run out
+    /// before any does.
     pub knows_both: bool,
 }
 
@@ -305,7 +306,8 @@ impl Noticing {
         state.replaced = std::mem::replace(&mut state.log, log);
         (state.deposed, state.is_noticed) = (None, has_lost_disks);
         state.elect();
-        state.wait = Some((Gathering::default(), has_lost_disks));
+        state.wait =
+            (self.budget.knows_both || has_lost_disks).then(|| (Gathering::default(), has_lost_disks));
     }
 
     /// Of a replica that has `applied` so much.

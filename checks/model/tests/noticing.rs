@@ -27,13 +27,14 @@ const AWAY: Budget = Budget { ticks: 1, changes: 1, fences: 1, restarts: 1, ..RE
 const NAME: Budget = Budget { ticks: 1, changes: 1, inventories: 2, ..REWIND };
 const TWICE: Budget = Budget { ticks: 1, changes: 1, fences: 2, copies: 2, rewinds: 2, ..NOTHING };
 const KNOWN: Budget = Budget { ticks: 1, changes: 1, fences: 2, elections: 1, knows_both: true, ..REWIND };
-const UNREAD: Budget = Budget { ticks: 0, fences: 1, elections: 0, bad_reads: 1, ..KNOWN };
+const UNREAD: Budget = Budget { fences: 1, elections: 0, bad_reads: 1, ..KNOWN };
+const DEAD: Budget = Budget { fences: 1, elections: 0, restarts: 1, ..KNOWN };
 const EMPTIED: Budget = Budget { changes: 1, inventories: 2, losses: 1, rewinds: 1, ..NOTHING };
 const THRICE: Budget = Budget { ticks: 1, rewinds: 3, ..REWIND };
 
 #[test]
 fn the_design_is_sound() {
-    for budget in [HONEST, REPLAY, STAND_IN, AWAY, NAME, TWICE, KNOWN, UNREAD, EMPTIED, THRICE] {
+    for budget in [HONEST, REPLAY, STAND_IN, AWAY, NAME, TWICE, KNOWN, UNREAD, DEAD, EMPTIED, THRICE] {
         search(Noticing { budget, flaw: None }, 3).assert_sound();
     }
 }

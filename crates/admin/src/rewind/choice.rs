@@ -250,11 +250,6 @@ impl Dispute {
         self.force.is_some() && (self.is_ahead || !self.silent.is_empty() || !self.forgetful.is_empty())
     }
 
-    /// Whether every host that knows the tenant has seen it deleted, and the ledger does not know it.
-    pub(super) fn is_only_of_a_tombstone(&self) -> bool {
-        self.heads().all(|it| it.head().is_deleted())
-    }
-
     pub(super) fn stands(&self) -> bool {
         !self.lost.is_empty() || self.fails_its_check()
     }

@@ -145,6 +145,9 @@ impl Admin {
         Evidence { places, unchecked, silent, forgetful }: &Evidence,
     ) -> Result<Disputed> {
         let mut tenants = Vec::new();
+        let is_deleted =
+            |seen: &[(_, Lineage)]| !seen.is_empty() && seen.iter().all(|(_, it)| it.head().is_deleted());
+        let tombstones = BTreeSet::from_iter(seen.iter().filter(|it| is_deleted(it.1)).map(|it| *it.0));
         for (tenant, seen) in seen {
             let end = self.end_of_chain(&name, tenant, head.clone()).await?;
             let (mut in_ledger, mut has_history) = (end.as_ref().map(Lineage::of), true);
@@ -163,7 +166,7 @@ impl Admin {
                 continue;
             };
             // A deletion gives up whatever its holders had, so one that is revoked need not answer.
-            if dispute.is_only_of_a_tombstone() {
+            if end.is_none() && tombstones.contains(&tenant) {
                 dispute.silent.retain(|host| !self.is_revoked(host));
             }
             // A lost fence may have made any host a holder.
@@ -191,7 +194,7 @@ impl Admin {
         let living = head.filter(|head| !head.is_deleted()).map(|head| head.tenant());
         // The ledger takes no tombstone under a name that another tenant has for good.
         if living.is_some_and(|living| tenants.iter().all(|it| it.tenant != living)) {
-            tenants.retain(|it| !it.is_only_of_a_tombstone());
+            tenants.retain(|it| !tombstones.contains(&it.tenant));
         }
         Ok(Disputed { name, living, tenants })
     }

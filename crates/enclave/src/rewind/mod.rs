@@ -68,7 +68,7 @@ async fn refuse_disputed(enclave: Enclave) {
 
 /// A lost anchor makes no entry of the log, so no landmark need show it. Other tenants may have lost more.
 async fn report_losses(env: Arc<Env>, name: TenantName) {
-    for Lost { head, in_ledger, .. } in env.mirrors.seen().lost_named(&name) {
+    for Lost { head, in_ledger, .. } in env.mirrors.seen().at_least().lost_named(&name) {
         if !head.is_presumed() && in_ledger.is_some_and(|it| it.generation() == head.generation()) {
             env.ledger.report_loss(env.ledger.group_of(&name), head.tenant(), head.generation()).await;
         }

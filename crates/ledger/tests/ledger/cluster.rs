@@ -127,6 +127,11 @@ impl Cluster {
         connect(&self.net, &self.authority, &self.layout, Peer::new(role, name), config)
     }
 
+    /// The owner of every tenant starts again, and has no landmarks.
+    pub fn forget(&mut self) {
+        self.client = self.connect(Role::Enclave, "host", ClientConfig::default());
+    }
+
     /// Another process of the host that owns every tenant, with a `place` of its own in the network.
     pub fn owner_at(&self, place: &str) -> Client {
         let node = node_at(place, &self.net, &self.authority, Peer::new(Role::Enclave, "host"));

@@ -331,6 +331,7 @@ async fn the_excuses_of_another_history_count_for_nothing() {
     let rival = cluster.members[0].disk.copy();
     cluster.up().into_iter().for_each(|member| cluster.kill(member));
     cluster.members.iter_mut().zip(backups).for_each(|(member, disk)| member.disk = disk);
+    cluster.forget();
     cluster.start_all().await;
     let mut writer = writer;
     cluster.write(&mut writer, 1).await;

@@ -48,6 +48,7 @@ impl Cluster {
             }
         }
         emptied.iter().for_each(|&member| self.members[member].disk = MemoryDisk::new(0));
+        self.forget();
         self.start_all().await;
         sleep(seconds(2)).await;
     }

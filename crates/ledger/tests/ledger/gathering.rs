@@ -24,6 +24,7 @@ impl Cluster {
             self.kill(member);
             self.members[member].disk = disk.copy_after_power_cut(Loss::All);
         }
+        self.forget();
         self.start_all().await;
         until(|| self.leader(0).is_some()).await;
     }

@@ -8,9 +8,7 @@ use std::{
 
 use keelbox_chain::Record;
 use keelbox_ledger::Writer;
-use keelbox_ledger_client::ClientConfig;
 use keelbox_machine::memory::{Loss, MemoryDisk};
-use keelbox_seal::Role;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::sleep;
 
@@ -31,7 +29,7 @@ impl Cluster {
 
     async fn start_on(&mut self, disks: &[MemoryDisk]) {
         self.members.iter_mut().zip(disks).for_each(|(member, disk)| member.disk = disk.copy());
-        self.client = self.connect(Role::Enclave, "host", ClientConfig::default());
+        self.forget();
         self.start_all().await;
     }
 
