@@ -346,20 +346,21 @@ def test_a_host_remembers_a_fence_that_it_signs_for_another(labs: Labs, command:
 
 @pytest.mark.bug("B197")
 def test_nobody_is_told_to_delete_a_tenant_for_the_sake_of_a_tombstone(labs: Labs) -> None:
-    lab = labs.start("--copies=2", hosts=4)
+    lab = labs.start("--copies=2", hosts=4, tenants=0)
     save_ledger(lab)
     old = create(lab, "reused", "--host", "host-0")
     lab.insist(old, "SET", "k", "old")
-    elsewhere = strangers(lab, old)[0]
+    elsewhere = strangers(lab, old)
+    (signer,) = {*lab.hosts} - {"host-0", *elsewhere}
     lab.stop("host-0")
     lab.admin("tenant", "delete", "reused", "--yes")
-    new = create(lab, "reused", "--host", elsewhere)
+    # Else its tombstone would be put back before the name is taken.
+    lab.stop(signer)
+    new = create(lab, "reused", "--host", elsewhere[0])
     lab.insist(new, "SET", "k", "new")
     put_back_ledger(lab, new)
-    lab.admin("reinstate", "--yes", "--without", "host-0")
-    # Else the tombstone's signer would tell it.
-    lab.stop(*[*lab.hosts][1:])
-    lab.start(*lab.hosts)
+    lab.admin("reinstate", "--yes", "--without", f"host-0,{signer}")
+    lab.start("host-0", signer)
     advice = eventually("it speaks", lambda: re.search("reused: .*", lab.operate("reinstate").stdout)).group()
     assert "delete that one" not in advice
     lab.admin(*re.findall("`keelbox (.*?)`", advice)[0].split(), "--yes")

@@ -1,6 +1,6 @@
-//! A starting host dials few of the ledger's groups, and still finds all its tenants.
+//! A starting host reads few of the ledger's groups, and still finds all its tenants.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 use keelbox_enclave::{Condition, Error, State};
 use keelbox_machine::memory::Snapshot;
@@ -39,7 +39,7 @@ fn served(fleet: &mut Fleet, host: Site) -> usize {
 }
 
 #[test]
-fn a_restart_under_load_dials_the_tenants_group_at_once_and_the_others_one_by_one() {
+fn a_restart_under_load_attends_the_tenants_group_at_once_and_the_others_one_by_one() {
     let mut fleet = start(1, 1, 1);
     let host = fleet.hosts[0];
     fleet.start_load();
@@ -48,13 +48,19 @@ fn a_restart_under_load_dials_the_tenants_group_at_once_and_the_others_one_by_on
     fleet.run_for(2 * SECOND);
     let health = fleet.in_enclave(host, async |enclave| enclave.health());
     assert_eq!((served(&mut fleet, host), fleet.wait(health).flatten()), (1, Some(Ok(()))));
-    let mut counts = vec![dials(&fleet, host) - before];
-    for _ in 0..20 {
+    let (mut attended, mut counts) = (BTreeSet::new(), Vec::new());
+    for _ in 0..=20 {
+        let now = fleet.in_enclave(host, async |enclave| {
+            Vec::from_iter((0..GROUPS).filter(|&group| enclave.env().ledger.attends(group)))
+        });
+        attended.extend(fleet.wait(now).flatten().unwrap());
+        counts.push(attended.len());
         fleet.run_for(2 * SECOND);
-        counts.push(dials(&fleet, host) - before);
     }
-    // The first group, the tenant's, and the tenant's witness.
-    assert!(counts[0] <= 3, "{counts:?}");
+    // One link to each group, which it keeps, and one to the tenant's witness.
+    assert!(dials(&fleet, host) - before <= GROUPS + 1);
+    // The first group and the tenant's.
+    assert!(counts[0] <= 2, "{counts:?}");
     assert!(counts.windows(2).all(|pair| pair[1] - pair[0] <= GROUPS / 4), "{counts:?}");
     assert!(counts[20] >= GROUPS, "{counts:?}");
     let run = fleet.finish();
