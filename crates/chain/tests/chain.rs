@@ -304,13 +304,29 @@ fn a_departure_is_marked_in_its_own_fence_and_counts_as_writes() {
     assert!(!Lineage::of(&plain).covers(&Lineage::of(&first)));
 }
 
+fn with_a_tail_kept(old: &Head) -> Head {
+    let terms = Terms { version: Some((version(3), true)), ..Terms::of(old) };
+    then(old.clone(), Head::reinstate_as(terms, Some(old), &Lineage::of(old), (Era(1), 7), [11; 16], &key()))
+}
+
+/// What is left of B3043.
+#[test]
+#[should_panic(expected = "it looks like a fork")]
+fn kept_commits_are_proved_after_later_writes_and_another_fence() {
+    let (old, segment) = (grown(&created(), "a"), SegmentId { generation: 7, random: [7; 16] });
+    let kept = with_a_tail_kept(&old);
+    let written = then(kept.clone(), kept.anchor(Version { segment, ..version(4) }, &key()));
+    assert!(
+        Lineage::of(&grown(&written, "1")).covers(&Lineage::of(&grown(&old, "a"))),
+        "it looks like a fork"
+    );
+}
+
 /// B3043
 #[test]
 fn a_reinstatement_has_the_writes_of_the_later_anchors_whose_commits_it_has_kept() {
     let old = grown(&created(), "a");
-    let terms = Terms { version: Some((version(3), true)), ..Terms::of(&old) };
-    let fence = Head::reinstate_as(terms, Some(&old), &Lineage::of(&old), (Era(1), 7), [11; 16], &key());
-    let kept = Lineage::of(&grown(&then(old.clone(), fence), "1aa"));
+    let kept = Lineage::of(&grown(&with_a_tail_kept(&old), "1aa"));
     let covers = |head: &Head| kept.covers(&Lineage::of(head));
     assert_eq!(["a", "aa", "aa2", "aaa"].map(|steps| covers(&grown(&old, steps))), [true, true, true, false]);
     let segment = SegmentId { generation: 1, random: [6; 16] };
