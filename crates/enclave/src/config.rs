@@ -34,6 +34,11 @@ fn client_memory_bytes(working_bytes: u64) -> usize {
     (working_bytes - working_bytes / 3 - UNCHARGED_BYTES) as usize
 }
 
+/// A host whose disk is that far behind soon owns no tenant, so this may take some of the tenants' part.
+fn backlog_bytes(working_bytes: u64) -> u64 {
+    working_bytes / 3 * 2 - (64 << 20)
+}
+
 pub struct Config {
     /// The unsealed identity, ledger layout and fleet key.
     pub bundle: Bundle,
@@ -77,6 +82,7 @@ impl Config {
     pub fn limit_memory(&mut self, cap_bytes: Option<u64>) -> Result<(), String> {
         let bytes = Self::working_bytes(cap_bytes, Some(self.region.cache_bytes))?;
         self.region.unfolded_bytes = bytes / 3;
+        self.limits.backlog_bytes = backlog_bytes(bytes);
         self.limits.client_memory_bytes = client_memory_bytes(bytes);
         self.limits.copies_per_host = cap_bytes.map_or(DEFAULT_COPIES, |_| copies_per_host(bytes));
         self.limits.is_capped = cap_bytes.is_some();
@@ -101,6 +107,8 @@ impl Config {
 pub struct Limits {
     /// Memory for all tenants' connections, requests, transactions and replies, and for strangers.
     pub client_memory_bytes: usize,
+    /// Commits that wait in memory for the disk, before other hosts' are turned away.
+    pub backlog_bytes: u64,
     /// Tenants that the host holds, as owner or mirror, before it refuses new ones and moves.
     pub copies_per_host: usize,
     /// The memory that those take comes out of the other parts.
@@ -139,6 +147,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             client_memory_bytes: client_memory_bytes(DEFAULT_WORKING_BYTES),
+            backlog_bytes: backlog_bytes(DEFAULT_WORKING_BYTES),
             copies_per_host: DEFAULT_COPIES,
             is_capped: false,
             sessions_per_tenant: 4096,

@@ -94,6 +94,7 @@ impl Enclave {
             me.clone(),
             registry,
         );
+        mirrors.limit_backlog(limits.backlog_bytes);
         mirrors.load_seen().await;
         ledger.note_recalled();
         crate::rewind::list_folders(&machine, &store, &mirrors).await;

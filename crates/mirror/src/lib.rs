@@ -312,6 +312,11 @@ impl Mirrors {
         self.holder.read_through(tenant, &self.healer).await.is_some()
     }
 
+    /// Owners are turned away while so many bytes wait here for the disk.
+    pub fn limit_backlog(&self, max_bytes: u64) {
+        self.holder.backlog.limit(max_bytes);
+    }
+
     /// Takes the zones of all the hosts that have one.
     pub fn set_zones(&self, zones: impl Iterator<Item = (HostName, String)>) {
         *self.holder.host.zones.lock() = zones.collect();

@@ -23,7 +23,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Held, threads::Threads};
+use super::{Held, backlog::Queued, threads::Threads};
 use crate::{
     Standing,
     host::Host,
@@ -82,7 +82,7 @@ enum Job {
         generation: u64,
         keep: Vec<Extent>,
     },
-    Put(Claim, Vec<Chunk>),
+    Put(Claim, Vec<(Chunk, Queued)>),
     Remove {
         generation: u64,
         segments: Vec<SegmentId>,
@@ -366,7 +366,7 @@ impl Copy {
     }
 
     /// Queues a chunk to be put and synced in the folder itself, if the claim `ticket` still stands.
-    pub fn queue_put(&self, ticket: Ticket, chunk: Chunk) {
+    pub(super) fn queue_put(&self, ticket: Ticket, chunk: (Chunk, Queued)) {
         let state = &mut *self.state.lock();
         let Some(claim) = state.claim.as_ref().filter(|claim| claim.ticket == ticket) else { return };
         if state.compared.is_none() {
@@ -437,7 +437,8 @@ impl Copy {
                 }
                 claim.link.outbox.tell(Notice::Attached(claim.ticket, holdings));
             }
-            Job::Put(claim, chunks) => {
+            Job::Put(claim, batch) => {
+                let (chunks, _queued): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
                 let spans = self.store(claim.ticket, &chunks)?;
                 claim.link.outbox.tell(Notice::Synced(claim.ticket, spans));
             }

@@ -1,5 +1,6 @@
 //! The mirror's side: the copies that this host keeps.
 
+mod backlog;
 mod builds;
 mod copies;
 mod copy;
@@ -18,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub use self::leftovers::{Leftover, Reason};
-use self::{copies::Copies, copy::Copy};
+use self::{backlog::Backlog, copies::Copies, copy::Copy};
 pub(crate) use self::{leftovers::Leftovers, session::Session};
 use crate::{Standing, heal::Healer, host::Host, protocol::Ticket};
 
@@ -35,6 +36,7 @@ pub struct Held {
 
 pub(crate) struct Holder {
     pub host: Arc<Host>,
+    pub backlog: Backlog,
     copies: Mutex<Copies>,
     /// The attachments of all live links, for the bulk links to find.
     tickets: Mutex<BTreeMap<Ticket, Arc<Copy>>>,
@@ -42,8 +44,12 @@ pub(crate) struct Holder {
 
 impl Holder {
     pub fn start(host: &Arc<Host>, healer: &Arc<Healer>) -> Arc<Self> {
-        let holder =
-            Arc::new(Self { host: host.clone(), copies: Mutex::default(), tickets: Mutex::default() });
+        let holder = Arc::new(Self {
+            host: host.clone(),
+            backlog: Backlog::new(host.log.store().clone()),
+            copies: Mutex::default(),
+            tickets: Mutex::default(),
+        });
         host.spawn(holder.clone().scrub(healer.clone()));
         host.spawn(holder.clone().check_presence());
         host.spawn(holder.clone().watch_for_unexamined());

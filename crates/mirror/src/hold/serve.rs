@@ -42,6 +42,11 @@ impl Holder {
     }
 
     async fn answer_in_turn(self: Arc<Self>, request: Request) -> Response {
+        let queued = match &request {
+            Request::Put { .. } if self.backlog.is_full() => return Response::Failed,
+            Request::Put { chunks, .. } => Some(self.backlog.queue(chunks)),
+            _ => None,
+        };
         let _turn = match &request {
             Request::Put { chunks, is_refill: true, .. } => {
                 Some(self.host.turn_to_take(chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum()).await)
@@ -55,7 +60,7 @@ impl Holder {
             }
             Request::IsWhole(..) => None,
         };
-        let (machine, answer) = (self.host.machine.clone(), move || self.answer(request));
+        let (machine, answer) = (self.host.machine.clone(), move || (self.answer(request), queued).0);
         match copy {
             Some(copy) => copy.bulk_threads.run(&machine, answer).await.unwrap_or(Response::Failed),
             None => machine.blocking(answer).await,

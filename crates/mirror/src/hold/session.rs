@@ -8,6 +8,7 @@ use keelbox_store::Persister;
 
 use super::{
     Holder,
+    backlog::BEHIND,
     copy::{Claim, Copy},
     scrub::FAILING,
 };
@@ -90,8 +91,9 @@ impl Session {
                     self.link.outbox.tell(Notice::Detached(ticket, why));
                     return None;
                 };
-                if self.holder.is_ailing(&copy) {
-                    self.link.outbox.tell(Notice::Detached(ticket, FAILING.to_owned()));
+                let refusal = self.holder.is_ailing(&copy).then_some(FAILING);
+                if let Some(why) = refusal.or(self.holder.backlog.is_full().then_some(BEHIND)) {
+                    self.link.outbox.tell(Notice::Detached(ticket, why.to_owned()));
                     return None;
                 }
                 let Some(sealed_key) = copy.key_for_log(&head) else {
@@ -105,9 +107,13 @@ impl Session {
             }
             Order::Put(ticket, chunk) => {
                 let (copy, sealed_key) = self.copies.get(&ticket)?;
+                if self.holder.backlog.is_full() {
+                    return self.detach(ticket, BEHIND);
+                }
                 // Until the comparison is done, a put must wait behind whatever else is queued for the folder.
                 if !copy.is_compared(ticket) {
-                    copy.queue_put(ticket, chunk);
+                    let queued = self.holder.backlog.queue(std::slice::from_ref(&chunk));
+                    copy.queue_put(ticket, (chunk, queued));
                     return Some(copy.clone());
                 }
                 let span = span(&chunk);
@@ -131,12 +137,15 @@ impl Session {
                 self.copies.get(&ticket)?.0.write_waits.notify_one();
                 None
             }
-            Order::Detach(ticket) => {
-                self.holder.tickets.lock().remove(&ticket);
-                self.copies.remove(&ticket)?.0.detach(ticket, "the owner has let go");
-                None
-            }
+            Order::Detach(ticket) => self.detach(ticket, "the owner has let go"),
         }
+    }
+
+    /// Nothing more is taken under `ticket`, so no copy is given work.
+    fn detach(&mut self, ticket: Ticket, why: &str) -> Option<Arc<Copy>> {
+        self.holder.tickets.lock().remove(&ticket);
+        self.copies.remove(&ticket)?.0.detach(ticket, why);
+        None
     }
 }
 

@@ -174,3 +174,27 @@ async fn a_mirror_whose_disk_does_not_answer_the_comparison_is_sent_little() {
     let to_the_hung_one = fleet.host(0).counter("shipped_bytes") - 32 * (500 << 10);
     assert!((1 << 20..5 << 20).contains(&to_the_hung_one), "{to_the_hung_one}");
 }
+
+/// B3056
+#[tokio::test(start_paused = true)]
+async fn a_mirror_with_a_slow_disk_holds_no_more_than_its_limit_and_catches_up_later() {
+    // As in any real host, it leaves room for the pieces of a refill.
+    const LIMIT: u64 = 6 << 20;
+    const VALUE: usize = 256 << 10;
+    let mut fleet = Fleet::start(Config::default()).await;
+    fleet.disk_delays[2] = Duration::from_millis(300);
+    fleet.cut_power(2).await;
+    fleet.boot(2).await;
+    fleet.host(2).mirrors.limit_backlog(LIMIT);
+    let writer = fleet.begin();
+    writer.until(|it| it.whole.len() == 2).await;
+    for key in 0..40 {
+        writer.put(key, VALUE);
+        let version = writer.commit().await.unwrap();
+        fleet.anchor_when_mirrored(&writer, version).await;
+        sleep(Duration::from_millis(1)).await;
+        assert!(fleet.host(2).store.buffered_bytes() < LIMIT + 2 * VALUE as u64);
+    }
+    sleep(Duration::from_secs(30)).await;
+    assert!(fleet.survives_on(2));
+}

@@ -92,7 +92,7 @@ impl System for Delayed {
 pub struct Process {
     pub mirrors: Mirrors,
     pub folder: Folder,
-    store: Store,
+    pub store: Store,
     registry: Registry,
     log: Log,
     tasks: [JoinHandle<()>; 2],
