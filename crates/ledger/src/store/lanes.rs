@@ -6,7 +6,7 @@
 
 use std::{io, mem, sync::Arc};
 
-use keelbox_machine::{Open, Overlap, level::Level};
+use keelbox_machine::{Open, Overlap};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -69,11 +69,6 @@ impl Lanes {
         };
         let notes = NOTES.map(|name| Note::new(folder, name));
         Self { folder: folder.clone(), notes, files: Mutex::new(files), ahead_bytes }
-    }
-
-    /// How many may be used. It only grows. Level 8 reads no note but the first.
-    pub fn count(&self) -> usize {
-        if self.folder.machine().levels.allow(Level::NINE) { NOTES.len() } else { 1 }
     }
 
     /// The highest note.

@@ -12,7 +12,6 @@ use bytes::Bytes;
 use keelbox_chain::{Digest, FenceKind, Head, Record, Slot};
 use keelbox_machine::{
     Machine,
-    level::Level,
     memory::{Faults, Loss, MemoryDisk},
 };
 use keelbox_seal::{Authority, Peer, Revocation, Role};
@@ -44,13 +43,6 @@ const VOLUME_BYTES: u64 = 2048;
 
 fn folder(disk: &MemoryDisk) -> Folder {
     Folder::new(disk.machine(), "/disk/group-0".into(), Digest::of(b"a group"))
-}
-
-/// The same in a fleet of `level`.
-fn folder_at(level: Level, disk: &MemoryDisk) -> Folder {
-    let folder = folder(disk);
-    folder.machine().levels.hear_at_least(level);
-    folder
 }
 
 fn open(disk: &MemoryDisk) -> io::Result<Arc<Store>> {

@@ -288,7 +288,7 @@ impl Witnessed {
     /// at which to try again.
     pub fn begin(&mut self, witness: &mut Witness, syncs: &Histogram) -> Option<Instant> {
         // Lanes are taken and freed in turn, so the next is free unless all are taken.
-        let lanes = self.lanes.count();
+        let lanes = Overlap::MAX_APPENDS;
         // No frame names an earlier start's files, so none may outlast the first, which has their rows, in a power cut.
         let may_begin = self.under_way.len() < if self.durable == 0 { 1 } else { lanes };
         let append = match (self.has_more() && may_begin).then(|| self.overlap.begin())? {

@@ -8,17 +8,17 @@ use super::{
 };
 
 /// A start, before its first append.
-async fn started(level: Level, disk: &MemoryDisk) -> (Arc<Store>, Keeper) {
-    let store = Store::open(folder_at(level, disk), 3, 1 << 20, Histogram::new([])).unwrap();
+async fn started(disk: &MemoryDisk) -> (Arc<Store>, Keeper) {
+    let store = Store::open(folder(disk), 3, 1 << 20, Histogram::new([])).unwrap();
     store.log.adopt(TERM).await.unwrap();
     let keeper = Keeper::of(&store);
     (store, keeper)
 }
 
-/// A disk on which as many appends have overlapped as `level` allows, each with the anchor of another tenant.
-async fn overlapped(level: Level) -> (MemoryDisk, usize) {
+/// A disk on which as many appends have overlapped as may, each with the anchor of another tenant.
+async fn overlapped() -> (MemoryDisk, usize) {
     let disk = formatted(0);
-    let (_store, mut keeper) = started(level, &disk).await;
+    let (_store, mut keeper) = started(&disk).await;
     keeper.keep(&[]).await.unwrap();
     let (held, mut syncs) = (disk.hold_syncs(Path::new("/disk/group-0/witnessed-")), Vec::new());
     while keeper.begin(&writer(&format!("t{}", syncs.len())).anchor()) {
@@ -37,19 +37,17 @@ fn named(disk: &MemoryDisk, start: &str) -> Vec<String> {
 
 #[tokio::test(start_paused = true)]
 async fn each_append_under_way_has_a_file_and_a_note_to_itself() {
-    for (level, lanes) in [(Level::EIGHT, 1), (Level::NINE, 5)] {
-        let (disk, appends) = overlapped(level).await;
-        assert_eq!([appends, named(&disk, "witnessed").len(), named(&disk, "synced").len()], [lanes; 3]);
-        let store = open(&disk.copy_after_power_cut(Loss::All)).unwrap();
-        assert_eq!((store.lost.is_set(), store.take_witness().0.kept().count()), (false, lanes));
-    }
+    let (disk, appends) = overlapped().await;
+    assert_eq!([appends, named(&disk, "witnessed").len(), named(&disk, "synced").len()], [5; 3]);
+    let store = open(&disk.copy_after_power_cut(Loss::All)).unwrap();
+    assert_eq!((store.lost.is_set(), store.take_witness().0.kept().count()), (false, 5));
 }
 
 /// B2030
 #[tokio::test(start_paused = true)]
 async fn appends_that_do_not_overlap_keep_to_one_lane() {
     let disk = formatted(0);
-    let (_store, mut keeper) = started(Level::NINE, &disk).await;
+    let (_store, mut keeper) = started(&disk).await;
     keeper.disk.turns_lanes = false;
     for number in 0..5 {
         keeper.begin_soon(&writer(&format!("t{number}")).anchor()).await;
@@ -61,7 +59,7 @@ async fn appends_that_do_not_overlap_keep_to_one_lane() {
 /// B1850. The newest frame names none of those that were under way with it.
 #[tokio::test(start_paused = true)]
 async fn the_loss_of_any_frame_that_counted_marks_the_disk() {
-    let (disk, _) = overlapped(Level::NINE).await;
+    let (disk, _) = overlapped().await;
     for name in named(&disk, "witnessed") {
         let damaged = disk.copy();
         folder(&damaged).remove(&name).unwrap();
@@ -91,11 +89,11 @@ async fn begin_in_vain(disk: &MemoryDisk, keeper: &mut Keeper) {
 #[tokio::test]
 async fn no_append_begins_behind_one_that_carries_rows_and_its_failure_removes_no_old_file() {
     let disk = formatted(0);
-    let (store, mut keeper) = started(Level::NINE, &disk).await;
+    let (store, mut keeper) = started(&disk).await;
     let vouched = writer("vouched").anchor();
     keeper.keep(std::slice::from_ref(&vouched)).await.unwrap();
     store.folder.close().await;
-    let (store, mut keeper) = started(Level::NINE, &disk).await;
+    let (store, mut keeper) = started(&disk).await;
     begin_in_vain(&disk, &mut keeper).await;
     store.folder.close().await;
     assert!(!keeper.begin(&writer("later").anchor()));
@@ -109,7 +107,7 @@ async fn no_append_begins_behind_one_that_carries_rows_and_its_failure_removes_n
 #[tokio::test]
 async fn an_append_that_counts_is_noted_though_a_later_one_has_failed() {
     let disk = formatted(0);
-    let (store, mut keeper) = started(Level::NINE, &disk).await;
+    let (store, mut keeper) = started(&disk).await;
     keeper.keep(&[]).await.unwrap();
     let held = disk.hold_syncs(Path::new("/disk/group-0/witnessed-"));
     assert!(keeper.begin(&writer("vouched").anchor()));
@@ -129,8 +127,7 @@ async fn an_append_that_counts_is_noted_though_a_later_one_has_failed() {
 async fn damage_is_noticed_though_a_power_cut_has_kept_an_append_and_lost_the_one_before() {
     for (earlier, is_own) in (0..24).flat_map(|count| [(count, false), (count, true)]) {
         let (disk, mut idle, mut busy) = (formatted(0), writer("idle"), writer("busy"));
-        let store =
-            Store::open(folder_at(Level::NINE, &disk), 3, VOLUME_BYTES / 2, Histogram::new([])).unwrap();
+        let store = Store::open(folder(&disk), 3, VOLUME_BYTES / 2, Histogram::new([])).unwrap();
         store.log.adopt(TERM).await.unwrap();
         let mut keeper = Keeper::of(&store);
         [&idle, &busy].into_iter().for_each(|tenant| keeper.admit(tenant));

@@ -98,16 +98,10 @@ fn files(disk: &MemoryDisk) -> Vec<u64> {
 
 /// Through several laps and starts, with one anchor that is never applied, and the others applied a little later.
 /// Returns those that were synced.
-async fn go_round(
-    level: Level,
-    disk: &MemoryDisk,
-    creation: &Record,
-    stuck: &Record,
-    anchors: &[Record],
-) -> Vec<Record> {
+async fn go_round(disk: &MemoryDisk, creation: &Record, stuck: &Record, anchors: &[Record]) -> Vec<Record> {
     let (mut synced, mut unapplied, mut applied) = (Vec::new(), VecDeque::new(), vec![creation.clone()]);
     for (start, anchors) in anchors.chunks(15).enumerate() {
-        let Ok(store) = Store::open(folder_at(level, disk), 3, VOLUME_BYTES / 2, Histogram::new([])) else {
+        let Ok(store) = Store::open(folder(disk), 3, VOLUME_BYTES / 2, Histogram::new([])) else {
             break;
         };
         if store.log.adopt(TERM).await.is_err() {
@@ -135,18 +129,13 @@ async fn go_round(
 
 #[tokio::test]
 async fn a_power_cut_at_any_step_keeps_every_row_and_has_every_synced_anchor_on_the_trail() {
-    cut_the_power_at_each_step(Level::EIGHT, 1).await;
-    cut_the_power_at_each_step(Level::NINE, 5).await;
-}
-
-async fn cut_the_power_at_each_step(level: Level, lanes: usize) {
     let mut busy = writer("a");
     let (creation, stuck) = (busy.head.fence.clone(), writer("b").anchor());
     let anchors: Vec<_> = (0..45).map(|_| busy.anchor()).collect();
     for steps in 0.. {
         let disk = formatted(steps);
         disk.stop_after(steps);
-        let kept = go_round(level, &disk, &creation, &stuck, &anchors).await;
+        let kept = go_round(&disk, &creation, &stuck, &anchors).await;
         for loss in [Loss::All, Loss::Random, Loss::Random] {
             let after = disk.copy_after_power_cut(loss);
             assert!(
@@ -165,7 +154,7 @@ async fn cut_the_power_at_each_step(level: Level, lanes: usize) {
             assert_eq!(kept.len(), 46);
             let disk = disk.copy();
             assert!(
-                (lanes + 1..=2 * lanes).contains(&files(&disk).len())
+                (6..=10).contains(&files(&disk).len())
                     && files(&disk).iter().all(|&size| size < VOLUME_BYTES),
                 "the files are written over"
             );
