@@ -30,7 +30,7 @@ An overdue turn runs one request. If it ran none, a flight's first request would
 That trial has two hosts on two cores, each offered 100,000 writes a second, beside twelve redis-py clients. It ran on a debug build, on a machine whose load average was 140 to 240. The old build failed at a load average of 20.
 
 `scripts/bench flooded-pipelines --seconds 8` is the same trial. In two runs of each debug build, at a load average near 50, the longest silence fell from 7.8 and 8.3 s to 2.4 and 2.9.
-Its count of `UNKNOWN` fell from 13,600 and 16,600 to 1,500 and 3,800, and a third run had none. Those that remain are [B2820](bugs/B2820-a-flooded-owner-drops-a-relayed-pipeline.md).
+Its count of `UNKNOWN` fell from 13,600 and 16,600 to 1,500 and 3,800, and a third run had none. Those that remained were [B2820](bugs/B2820-a-flooded-owner-drops-a-relayed-pipeline.md).
 
 ## What each change gains
 

@@ -49,7 +49,8 @@ Release 0.9.0 took every id for unique, and pyarrow's are not ([B3001](bugs/B300
 The list is from their sources. botocore calls `uuid.uuid4()`, which reads the system's randomness each time. The JavaScript SDK calls `crypto.randomUUID()`, and the Go SDK, which rclone uses, reads
 `rand.Reader`. Neither of those runtimes forks. A program that replaces its generator, or a machine that is cloned with its memory, is left to the second check.
 
-A higher number always fits, whatever its date, since an SDK may correct its clock by an answer. If it does so between a held attempt and the one that ran, the held one can pass for a new call, and run again.
+A higher number always fits, whatever its date. At first a lower one with a later date never did, on the guess that a clock is seldom corrected. But a host can set the JavaScript SDK's clock back at will ([B3280](bugs/B3280-a-held-attempt-passed-for-a-new-call.md)).
+So that test is kept only for botocore, which signs by the system's clock. If that steps back between a held attempt and the one that ran, the held one can still pass for a new call.
 
 ## An attempt that outlives its entry
 

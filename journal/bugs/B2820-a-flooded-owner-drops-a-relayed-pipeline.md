@@ -1,6 +1,6 @@
 # B2820: a flooded owner sends a relayed pipeline away, and its writes get `UNKNOWN`
 
-**Open.** Nothing is lost or written twice, and `UNKNOWN` is a true answer. But these writes never ran, so they could have had `TRYAGAIN`.
+Nothing was lost or written twice, and `UNKNOWN` is a true answer. But these writes never ran, so they could have had `TRYAGAIN`.
 
 ## Found by
 
@@ -27,11 +27,20 @@ The times are from one run with a single relayed client, whose trunk's bytes wer
 
 A direct client escapes since its runner holds only three batches, so the later ones get later deadlines.
 
-## A way out
+## Fix
 
 A flooded owner could refuse what is past its deadline instead of leaving, and refuse all its late batches in one turn. The first alone would not do: at a batch in each turn, 3,000 refusals take 12 s.
 
-Both are now built. A flooded owner refuses a late batch that is not in doubt, refuses all that it has queued in one turn, and asks for the next within 50 ms. Its turns are also [pressing](../overdue-turns.md#pressing-turns). No test shows the bug, so it stays open until the trial has been repeated.
+Both are now built. A flooded owner refuses a late batch that is not in doubt, refuses all that it has queued in one turn, and asks for the next within 50 ms. Its turns are also [pressing](../overdue-turns.md#pressing-turns).
+
+## Test
+
+No test in CI shows it. `scripts/bench flooded-pipelines --seconds 8` was run on two debug builds in turn, at a load average near 100. Before the fix it gave 0, 6,608 and 4,970 `UNKNOWN`, and after it none in three runs.
+The second build also has pressing turns and [B3125](B3125-a-bulk-load-got-unknown-at-a-failover.md)'s limit, so the changes' gains are not known apart.
+
+## Cost
+
+On a flooded owner, a write that a reply had given more time is refused where it used to be sent again.
 
 ## What failed
 

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from typing import Any
 
@@ -184,6 +185,22 @@ def test_a_new_call_runs_though_it_has_an_earlier_ones_id(fleet: Fleet, tenant: 
         assert store.get("key") == (b"between" if is_repeat else body)
         store.put("key", b"between")
         time.sleep(1.01 - time.time() % 1)
+
+
+@pytest.mark.bug("B3280")
+@pytest.mark.parametrize("agent", ["aws-sdk-js/3.900.0", "aws-sdk-go-v2/1.39.0", "rclone/v1.71.0"])
+def test_a_held_attempt_changes_nothing_though_its_sdk_has_set_its_clock_back(
+    fleet: Fleet, tenant: Tenant, monkeypatch: pytest.MonkeyPatch, agent: str
+) -> None:
+    store, path = Store.with_bucket(fleet, tenant), f"/{BUCKET}/key"
+    earlier = datetime.now(UTC) - timedelta(seconds=3)
+    held = store.signed("PUT", path, naming(agent))
+    with monkeypatch.context() as patch:
+        patch.setattr("botocore.auth.get_current_datetime", lambda: earlier)
+        assert store.send_signed("PUT", path, naming(agent, 2), b"older")[0] == 200
+    store.put("key", b"newer")
+    assert store.send("PUT", path, held, b"older")[0] == 200
+    assert store.get("key") == b"newer"
 
 
 @pytest.mark.bug("B3002")

@@ -8,22 +8,37 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 /// These ask the system for each id's randomness, or cannot fork. The SDKs for C++ and Rust keep a generator that a fork copies.
-const UNIQUE_IDS: [&str; 6] = ["boto3", "botocore", "aws-cli", "aws-sdk-js", "aws-sdk-go-v2", "rclone"];
+const UNIQUE_IDS: [(&str, Dates); 6] = [
+    ("boto3", Dates::InOrder),
+    ("botocore", Dates::InOrder),
+    ("aws-cli", Dates::InOrder),
+    ("aws-sdk-js", Dates::Corrected),
+    ("aws-sdk-go-v2", Dates::Corrected),
+    ("rclone", Dates::Corrected),
+];
 const ANY_SDK: &str = "aws-sdk-";
 
-/// Whether a request with these `User-Agent` and `x-amz-user-agent` headers has an id that no other call has.
-pub fn has_unique_id<'a>(agents: impl IntoIterator<Item = &'a str>) -> bool {
+/// How a library dates a call's attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Dates {
+    InOrder,
+    /// It sets its clock by the answers, so a host that delays one can have a later attempt dated earlier.
+    Corrected,
+}
+
+/// `None` unless a request with these `User-Agent` and `x-amz-user-agent` headers has an id that no other call has.
+pub fn known_library<'a>(agents: impl IntoIterator<Item = &'a str>) -> Option<Dates> {
     let products = agents.into_iter().flat_map(str::split_ascii_whitespace);
-    let mut is_known = false;
+    let mut found = None;
     for (name, _) in products.filter_map(|product| product.split_once('/')) {
-        if UNIQUE_IDS.iter().any(|known| name.eq_ignore_ascii_case(known)) {
-            is_known = true;
+        if let Some((_, dates)) = UNIQUE_IDS.iter().find(|(known, _)| name.eq_ignore_ascii_case(known)) {
+            found = found.max(Some(*dates));
         } else if name.starts_with(ANY_SDK) {
             // An application may add any name to its SDK's.
-            return false;
+            return None;
         }
     }
-    is_known
+    found
 }
 
 /// Which of its call's attempts a request says that it is.
@@ -43,12 +58,11 @@ impl Ordinal {
     }
 
     /// Whether it can be of the same call as the attempt that `ran`.
-    pub fn fits(self, ran: Self) -> bool {
+    pub fn fits(self, ran: Self, dates: Dates) -> bool {
         match self.number.cmp(&ran.number) {
-            Ordering::Less => self.signed <= ran.signed,
+            Ordering::Less => dates == Dates::Corrected || self.signed <= ran.signed,
             // A browser or a proxy sends the very same request again.
             Ordering::Equal => self.signed == ran.signed,
-            // An SDK may have set its clock back by the first answer.
             Ordering::Greater => true,
         }
     }
@@ -73,14 +87,15 @@ mod tests {
             (&["not-boto3/1.0 app/boto3 boto3"], false),
             (&[], false),
         ] {
-            assert_eq!(has_unique_id(agents.iter().copied()), is_unique, "{agents:?}");
+            assert_eq!(known_library(agents.iter().copied()).is_some(), is_unique, "{agents:?}");
         }
     }
 
     #[test]
     fn a_call_signs_each_attempt_once_and_in_order() {
         let ran = Ordinal::new("ttl=20270110T140000Z; attempt=2; max=5", 100);
-        let fits = |request| [99, 100, 101].map(|signed| Ordinal::new(request, signed).fits(ran));
+        let fits =
+            |request| [99, 100, 101].map(|signed| Ordinal::new(request, signed).fits(ran, Dates::InOrder));
         assert_eq!(fits("attempt=1"), [true, true, false]);
         assert_eq!(fits("attempt=2; max=5"), [false, true, false]);
         assert_eq!(fits("attempt=3; max=5"), [true; 3]);

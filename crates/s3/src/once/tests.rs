@@ -13,7 +13,15 @@ const MINUTE: Duration = Duration::from_secs(60);
 fn attempt(call: u64, signed: LedgerTime) -> Attempt {
     let (key, signed) = (u128::from(call).to_be_bytes(), signed.since_epoch());
     let (ordinal, horizon) = (Ordinal::new("attempt=1", signed.as_secs()), signed + MAX_SKEW);
-    Attempt { key, body: [0; 8], ordinal, grace: Duration::ZERO, horizon, looked: signed }
+    Attempt {
+        key,
+        body: [0; 8],
+        ordinal,
+        dates: Dates::InOrder,
+        grace: Duration::ZERO,
+        horizon,
+        looked: signed,
+    }
 }
 
 fn retry(call: u64, signed: LedgerTime) -> Attempt {
