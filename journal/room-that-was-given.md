@@ -16,6 +16,14 @@ None of the others was built.
 
 That alone was not enough, since volumes that open together first hear of larger shares. So a run also waits while a quarter of its room is under way, which refuses nothing. It never waits below 8 MiB: with 1 MiB, a program with a small quota could no longer write while the ledger was away.
 
+| Volumes that run `dd bs=1M` together, and the quota | Overdraft with shares alone | With the wait too |
+|---|---|---|
+| 2, 140 MiB | 23 MiB | 7 MiB |
+| 4, 300 MiB | 115 MiB | 18 MiB |
+| 8, 140 MiB | 189 MiB, and rewrites failed | 54 MiB |
+
+Each is one run of a debug build on a busy machine, with the ledger 30 ms away.
+
 The bound is not strict. A volume that is stalled keeps a share that was worked out earlier, and one write can be larger than a window.
 
 ## The room for rewrites
