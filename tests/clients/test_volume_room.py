@@ -552,3 +552,16 @@ with ThreadPoolExecutor(3) as pool:
 """
     set_quota(runner, "112MiB")
     assert runner.output(python(AT_THE_QUOTA + source)) == "6\n"
+
+
+@pytest.mark.bug("B3242")
+@pytest.mark.parametrize("call", ["os.write, file, bytes(12 << 20)", "os.posix_fallocate, file, 0, 12 << 20"])
+def test_dead_keys_refuse_no_write_to_a_volume(runner: Runner, call: str) -> None:
+    set_quota(runner, "16MiB")
+    records = runner.fleet.redis(runner.tenant)
+    source = f"file = os.open('file', os.O_CREAT | os.O_WRONLY); print(); input(); print(fits({call}))"
+    while records.info("memory")["used_memory"] < 14 * MIB:
+        records.rpush("queue", *[bytes(30)] * 4000)
+    with runner.start(python(AT_THE_QUOTA + source)) as run:
+        assert read_line(run.stdout) == "\n" and records.delete("queue")
+        assert run.communicate(b"\n", PATIENCE)[0] == b"True\n"

@@ -64,7 +64,7 @@ pub fn check(body: &[u8]) {
         Request::Fetch { fetch: Fetch::Holes { range, .. }, .. } => {
             assert!(range.end - range.start <= MAX_PUNCH_BYTES)
         }
-        Request::Fetch { fetch: Fetch::Usage | Fetch::NextData { .. }, .. }
+        Request::Fetch { fetch: Fetch::Usage | Fetch::SweptUsage | Fetch::NextData { .. }, .. }
         | Request::Confirm { .. }
         | Request::List
         | Request::Attach { .. }

@@ -190,7 +190,7 @@ impl Bound {
                 let holes = self.id.file(txn, *file)?.holes(range.clone())?;
                 Fetched::Holes(holes.into_iter().take(MAX_FETCHED_HOLES).collect())
             }
-            Fetch::Usage => {
+            Fetch::Usage | Fetch::SweptUsage => {
                 Fetched::Usage(Usage { used_bytes: txn.used_bytes()?, quota_bytes: txn.quota_bytes() })
             }
             Fetch::Rows { from, limit } => {
@@ -216,6 +216,6 @@ pub fn fetched_bytes(fetch: &Fetch) -> usize {
         Fetch::Rows { .. } => 3 * MAX_ROW_BYTES,
         Fetch::Bytes { range, .. } => (range.end - range.start) as usize + 2 * EXTENT_BYTES,
         Fetch::Holes { .. } => MAX_FETCHED_HOLES * size_of::<[u64; 2]>(),
-        Fetch::Usage | Fetch::NextData { .. } => 0,
+        Fetch::Usage | Fetch::SweptUsage | Fetch::NextData { .. } => 0,
     }
 }

@@ -61,6 +61,8 @@ const GATHERED_BYTES: usize = 8 << 10;
 const STALL_LIMIT: Duration = Duration::from_secs(60);
 /// How long `df` waits for deleted bytes to be freed. A client that hears nothing for 3 s leaves.
 const USAGE_PATIENCE: Duration = Duration::from_secs(2);
+/// A program has no time-out, and cannot be told to try again. But a sweep that fails must not hang it.
+const MAX_SWEEP_WAITS: usize = 8;
 /// How long an opening waits to learn of the disk's free space.
 const LOOK_PATIENCE: Duration = Duration::from_secs(1);
 /// What a row or an edit takes in memory, besides its bytes.
@@ -408,7 +410,14 @@ async fn fetch(
     arrived: Option<Arrived>,
     (volume, id, needs, fetch): (Arc<Bound>, u64, u64, Fetch),
 ) -> Result<(Reply, Option<Charge>), FileError> {
-    if fetch == Fetch::Usage && !volume.is_onlooker {
+    if fetch == Fetch::SweptUsage && !volume.is_onlooker {
+        for _ in 0..MAX_SWEEP_WAITS {
+            if session.await_sweep().await.is_ok() {
+                break;
+            }
+        }
+    }
+    if matches!(fetch, Fetch::Usage | Fetch::SweptUsage) && !volume.is_onlooker {
         // What has been deleted must not count. It asks first, since even an idle collection waits at the gate.
         let has_garbage = |txn: &mut Txn| FileTxn::run(txn, Default::default(), |txn| txn.has_garbage());
         if session.read_ungated(arrived.as_ref(), has_garbage).await?? {

@@ -167,6 +167,8 @@ pub enum Fetch {
         file: u64,
         range: Range<u64>,
     },
+    /// The usage once keys that have expired or been deleted take no quota. From level 10.
+    SweptUsage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -358,7 +360,7 @@ impl Request {
             Self::Fetch { fetch: Fetch::Holes { range, .. }, .. } => {
                 at_most(span(range)?, MAX_PUNCH_BYTES, "the range that is searched for holes")?;
             }
-            Self::Fetch { fetch: Fetch::Usage | Fetch::NextData { .. }, .. }
+            Self::Fetch { fetch: Fetch::Usage | Fetch::SweptUsage | Fetch::NextData { .. }, .. }
             | Self::Confirm { .. }
             | Self::Attach { .. }
             | Self::Records { .. }

@@ -237,7 +237,7 @@ impl Link {
         let batches = state.store.client.connected(applied)?;
         state.store.handle_anchored(&batches, room);
         state.store.bytes_per_second = None;
-        state.store.may_ask_for_holes = self.dialer.machine.levels.allow(Level::TEN);
+        state.store.may_ask_more = self.dialer.machine.levels.allow(Level::TEN);
         self.shared.note_room(&mut state);
         Ok(())
     }

@@ -283,8 +283,11 @@ impl Volume {
                     has_looked = true;
                 }
                 Err(Stop::NoRoom { is_certain: true }) if barriers_due == 0 => return Err(Errno::NOSPC),
-                Err(Stop::NoRoom { .. }) => {
+                Err(Stop::NoRoom { is_certain }) => {
                     self.wait_for_frees().await;
+                    if is_certain && barriers_due == 1 {
+                        self.wait_for_sweep().await;
+                    }
                     self.barrier_without_collecting().await.map_err(|_| Errno::IO)?;
                     (barriers_due, has_looked) = (barriers_due.saturating_sub(1), false);
                 }
@@ -308,6 +311,14 @@ impl Volume {
             }
         };
         let _ = timeout(FREE_PATIENCE, self.shared.runtime.spawn_blocking(look)).await;
+    }
+
+    async fn wait_for_sweep(&self) {
+        let mut has_asked = false;
+        let mut ask = |tree: &mut Tree| tree.store.swept_usage(&mut has_asked);
+        while let Err(Stop::Wait(until)) = self.shared.attempt(&mut ask) {
+            until.cancelled().await;
+        }
     }
 
     /// Lets the files that have just been deleted give their room back.

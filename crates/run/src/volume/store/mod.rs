@@ -107,8 +107,8 @@ pub struct Store {
     pub(super) promises: Promises,
     /// After the last anchored change.
     room: Room,
-    /// The fleet's level allows it.
-    pub(super) may_ask_for_holes: bool,
+    /// The fleet's level has [`Fetch::Holes`] and [`Fetch::SweptUsage`].
+    pub(super) may_ask_more: bool,
     spare_bytes: u64,
     /// Since a call last found room.
     grace_used_bytes: usize,
@@ -136,7 +136,7 @@ impl Store {
             growth_bytes: 0,
             promises: Promises::default(),
             room: Room::default(),
-            may_ask_for_holes: false,
+            may_ask_more: false,
             spare_bytes: 0,
             grace_used_bytes: 0,
             usage: None,
@@ -190,11 +190,20 @@ impl Store {
 
     /// The tenant's usage, as of some moment since the call began. `has_asked` must last through its runs.
     pub fn usage(&mut self, has_asked: &mut bool) -> Result<Usage, Stop> {
+        self.usage_by(Fetch::Usage, has_asked)
+    }
+
+    /// The same, for a call that is about to be refused. Dead keys must not be the reason.
+    pub fn swept_usage(&mut self, has_asked: &mut bool) -> Result<Usage, Stop> {
+        self.usage_by(if self.may_ask_more { Fetch::SweptUsage } else { Fetch::Usage }, has_asked)
+    }
+
+    fn usage_by(&mut self, fetch: Fetch, has_asked: &mut bool) -> Result<Usage, Stop> {
         match self.usage {
             Some(usage) if *has_asked => Ok(usage),
             _ => {
                 *has_asked = true;
-                Err(Stop::Wait(self.begin(Fetch::Usage, 0)))
+                Err(Stop::Wait(self.begin(fetch, 0)))
             }
         }
     }
@@ -410,7 +419,7 @@ impl Store {
             {
                 self.bytes.insert(file, range.start, bytes);
             }
-            (Fetch::Usage, Fetched::Usage(usage)) => self.usage = Some(usage),
+            (Fetch::Usage | Fetch::SweptUsage, Fetched::Usage(usage)) => self.usage = Some(usage),
             _ => return Err(Diverged),
         }
         Ok(())
@@ -439,7 +448,7 @@ impl Store {
                     *file == changed && range.start < by.end && by.start < range.end
                 }
                 Fetch::NextData { file, from } => *file == changed && *from < by.end,
-                Fetch::Rows { .. } | Fetch::Usage => false,
+                Fetch::Rows { .. } | Fetch::Usage | Fetch::SweptUsage => false,
             };
         }
     }

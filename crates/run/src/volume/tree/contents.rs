@@ -102,7 +102,7 @@ impl Tree<'_> {
         within_limit(end)?;
         let needed = inode.holes.bytes_within(&job.range) + end.saturating_sub(start.max(inode.size));
         if !job.punches && needed > 0 && !self.store.has_room_for(needed) {
-            let Usage { used_bytes, quota_bytes } = self.store.usage(&mut job.has_asked_usage)?;
+            let Usage { used_bytes, quota_bytes } = self.store.swept_usage(&mut job.has_asked_usage)?;
             if needed > quota_bytes.saturating_sub(used_bytes) {
                 return Err(Errno::NOSPC.into());
             }
@@ -139,7 +139,7 @@ impl Tree<'_> {
         let start = hole.start.max(job.range.start);
         let unknown = job.range.start..start.min(end);
         if !unknown.is_empty()
-            && self.store.may_ask_for_holes
+            && self.store.may_ask_more
             && let Some(reached) = self.fill_forgotten(number, inode, unknown)?
         {
             return Ok(reached);
