@@ -50,4 +50,4 @@ Level 8 had hidden that circle: its rule came with a decree, so a node with no r
 
 ## What is left
 
-A backup's file names no ledger. So a fleet that is rebuilt without the flag, and filled only from backups, still takes the lost fleet's appointed machines.
+A backup's file names no ledger. So a fleet that is lost a second time, rebuilt without the flag, and filled only from backups, still takes the lost fleet's appointed machines.

@@ -18,7 +18,7 @@ The lost fleet's bundles were good in the new one. Serials are neither in the ar
 
 At first only that command checked, and any one shared tenant let a fleet through. A model, testing the archive, showed both ways round it on real processes. Now every recovery from an archive checks, if the ledger lacks the tenant's chain and has never been forced. The first ledger's id then always counts as a lost fleet's. For a later id, the archive notes one tenant of the first fleet that had it, and that chain must be there.
 
-Having the archiver refuse was rejected. It would leave the new tenants with no archive, and a ledger that has just gone back looks the same. `--same-ledger` is for a fleet that was rebuilt before ids existed. A backup's file names no ledger, so a fleet that is filled only from those is not checked.
+Having the archiver refuse was rejected. It would leave the new tenants with no archive, and a ledger that has just gone back looks the same. `--same-ledger` is for a fleet that was rebuilt before ids existed. A backup's file names no ledger, so for one only the first ledger's id is caught.
 
 ## Test
 

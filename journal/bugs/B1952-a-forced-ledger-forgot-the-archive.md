@@ -26,4 +26,4 @@ The first fix asked only while the register was empty, and only about running ar
 
 One more question for each deletion.
 
-A host keeps the ids only in memory. If the owner has restarted too, nothing remembers an archive that has no running archiver, so the steps for forcing a ledger still end with a round for each. A file on the host would close that, and was not built.
+A host keeps the ids in `<disk>/archives`, and saves a new one in the background. An owner that has never been told of an archive's points, or has lost that file, knows nothing of it. So the steps for forcing a ledger still end with a round for each.

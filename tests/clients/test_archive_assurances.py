@@ -9,6 +9,7 @@ import pytest
 from archives import Archive, registered, tenant_in
 from lab import Labs
 from mock_bucket import Delay, MockBucket
+from operating import back_up
 from test_archive_drill import recover_all
 from test_archive_recoveries import lose
 from test_archive_register import copy_of, write
@@ -160,3 +161,11 @@ def test_no_recovery_fills_a_fleet_that_has_a_lost_ones_id(labs: Labs) -> None:
         (archive := lose(labs, rebuilt)).recover(name, name)
         archive.once()
         archive.recover(probe, probe)
+
+
+@pytest.mark.bug("B1505")
+def test_no_backup_fills_a_fleet_that_has_its_lost_first_ledgers_id(labs: Labs) -> None:
+    backup = Archive(lab := labs.start(hosts=1), str(back_up(lab, tenant := lab.tenants[0])))
+    rebuilt = lose(labs, backup, is_new=False)
+    assert "--new-ledger" in rebuilt.failure("tenant", "recover", tenant.name, "--as=back")
+    rebuilt.recover(tenant.name, "back", "--same-ledger")

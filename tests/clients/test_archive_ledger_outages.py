@@ -22,6 +22,14 @@ def two_groups(labs: Labs) -> tuple[Lab, list[list[str]]]:
     return lab, [sorted(first - second)[:2], sorted(second - first)[:2]]
 
 
+def lose_the_ledger(lab: Lab) -> None:
+    lab.kill(*lab.replicas)
+    empty(lab, *lab.replicas)
+    lab.start(*lab.replicas)
+    force(lab)
+    reinstate(lab)
+
+
 def cut_off(archive: Archive, group: int) -> Archive:
     """Its commands cannot reach that group of the ledger."""
     lab, source = archive.lab, Path(__file__).with_name("refuse_ports.c")
@@ -60,11 +68,7 @@ def test_one_groups_outage_holds_up_no_other_groups_deletion(labs: Labs) -> None
 def test_a_deletion_waits_for_a_running_archiver_that_a_forced_ledger_has_forgotten(labs: Labs) -> None:
     (archive := Archive.beside(lab := labs.start(hosts=1))).start("--every=1h")
     eventually("it runs", lambda: "has every write" in lab.admin("status"))
-    lab.kill(*lab.replicas)
-    empty(lab, *lab.replicas)
-    lab.start(*lab.replicas)
-    force(lab)
-    reinstate(lab)
+    lose_the_ledger(lab)
     lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
     assert not registered(lab)
     lab.admin("tenant", "delete", tenant.name, "--yes")
@@ -77,11 +81,9 @@ def test_a_deletion_waits_for_a_timers_archive_that_a_forced_ledger_has_forgotte
     [kept], other = registered(lab), Archive(lab, f"{labs.folder}/other")
     Archive(lab, f"{labs.folder}/given up").once()
     [given_up] = registered(lab).keys() - {kept}
-    lab.kill(*lab.replicas)
-    empty(lab, *lab.replicas)
-    lab.start(*lab.replicas)
-    force(lab)
-    reinstate(lab)
+    lose_the_ledger(lab)
+    lab.stop(*lab.hosts)
+    lab.start(*lab.hosts)
     lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
     other.once()
     delete = "tenant", "delete", tenant.name, "--yes", "--archive", other.url

@@ -100,6 +100,13 @@ def test_a_deletion_that_writes_to_an_archive_leaves_its_note_there(labs: Labs) 
     assert recover_all(lose(labs, archive)) == []
 
 
+@pytest.mark.bug("B3222", open="the deleted tenant is back")
+def test_a_deletion_that_skips_the_archive_is_not_undone_by_a_fleets_recovery(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once("--every=1day")
+    give_away(lab, lab.tenants[0].name, "--skip-archive")
+    assert recover_all(lose(labs, archive)) == [], "the deleted tenant is back"
+
+
 @pytest.mark.bug("B3010")
 def test_forgetting_does_not_guess_a_tenant_while_the_fleet_cannot_be_asked(labs: Labs) -> None:
     (archive := Archive.beside(lab := labs.start(hosts=1))).once()

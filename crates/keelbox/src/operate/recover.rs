@@ -103,6 +103,14 @@ pub async fn recover(
             Code::NoSuchTenant
                 .saying(format!("{from} is a backup of the {name} whose id is {}", head.tenant()))
         );
+        // A backup names no ledger. But an authority's first would have this chain, unless it has been rebuilt.
+        if !same_ledger && admin.ledger_id().is_first() && !admin.has_chain(name, head.tenant()).await? {
+            let cause = archive::reused_ledger();
+            ensure!(
+                admin.has_been_forced().await,
+                Code::Refused.saying(format!("{from} is of another fleet, or else {cause}"))
+            );
+        }
         return new
             .make(admin, None, &head, None, || backup::open(path).map(|it| it.map(Contents::from)).boxed())
             .await;

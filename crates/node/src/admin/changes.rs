@@ -14,25 +14,25 @@ use keelbox_enclave::{
     Enclave, State,
     admin::{ArchiveReply, Cursor, Listed, Mark},
 };
-use keelbox_ledger_client::{ArchiveId, MAX_ARCHIVES, protocol::FIRST_GROUP};
+use keelbox_ledger_client::{ArchiveId, MAX_ARCHIVES};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric},
     metrics::{MetricType, gauge::ConstGauge},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
+
+use super::archives::Archives;
 
 /// An archiver counts as running for this long after it has said so.
 const RUNNING: Duration = Duration::from_secs(10);
-
-/// How often a host that has heard of an archive asks the ledger whether that is retired.
-const RETIREMENTS: Duration = Duration::from_secs(5);
 
 /// Cheap to clone.
 #[derive(Clone)]
 pub(super) struct Changes {
     enclave: Enclave,
+    archives: Archives,
     table: Arc<Mutex<Table>>,
 }
 
@@ -46,8 +46,8 @@ struct Table {
     asked_at: Option<Instant>,
     /// When each running archiver last said so.
     archivers: BTreeMap<ArchiveId, Instant>,
-    /// Those that have told of their points, and are not known to be retired.
-    archives: BTreeSet<ArchiveId>,
+    /// The archives that have told this process of their points, and are not known to be retired.
+    informants: BTreeSet<ArchiveId>,
     rows: BTreeMap<TenantName, Row>,
     /// The host's tenants that it does not serve. It does not know their last writes, so the archive may always lack some.
     unserved: BTreeMap<TenantName, Unserved>,
@@ -79,6 +79,16 @@ struct Unserved {
     safe_at: Instant,
 }
 
+impl Table {
+    fn forget_all_but(&mut self, archives: &BTreeSet<ArchiveId>) {
+        if !self.informants.is_subset(archives) {
+            self.informants.retain(|id| archives.contains(id));
+            self.rows.values_mut().for_each(|row| row.stored.retain(|it| archives.contains(&it.archive)));
+            self.asked_at.take_if(|_| self.informants.is_empty());
+        }
+    }
+}
+
 impl Row {
     fn is_stored(&self) -> bool {
         self.stored.last().is_some_and(|it| it.mark == self.listed.mark)
@@ -91,29 +101,8 @@ impl Row {
 }
 
 impl Changes {
-    pub fn new(enclave: Enclave) -> Self {
-        Self { enclave, table: Arc::default() }
-    }
-
-    /// Ends once no archive is left.
-    async fn forget_retired(self) {
-        loop {
-            sleep(RETIREMENTS).await;
-            let register = self.enclave.env().ledger.archive_register(FIRST_GROUP).await;
-            let mut table = self.table.lock();
-            let known = table.archives.len();
-            table.archives.retain(|id| !register.is_retired(*id));
-            if table.archives.len() < known {
-                table
-                    .rows
-                    .values_mut()
-                    .for_each(|row| row.stored.retain(|it| !register.is_retired(it.archive)));
-            }
-            if table.archives.is_empty() {
-                table.asked_at = None;
-                return;
-            }
-        }
+    pub fn new(enclave: Enclave, archives: Archives) -> Self {
+        Self { enclave, archives, table: Arc::default() }
     }
 
     pub fn since(&self, cursor: Option<Cursor>) -> ArchiveReply {
@@ -132,10 +121,10 @@ impl Changes {
         }
     }
 
-    /// All that this process has heard of. A ledger that has lost its disks has forgotten them.
+    /// All that this host has heard of. A ledger that has lost its disks has forgotten them.
     pub fn archives(&self) -> Vec<ArchiveId> {
         let running = BTreeSet::from_iter(self.archivers());
-        self.table.lock().archives.union(&running).copied().collect()
+        self.archives.borrow().union(&running).copied().collect()
     }
 
     /// The archives that have a running archiver.
@@ -153,14 +142,12 @@ impl Changes {
 
     pub fn note_stored(&self, archive: ArchiveId, points: Vec<(TenantName, Mark, Duration)>) {
         let mut table = self.table.lock();
-        if table.archives.is_empty() {
-            tokio::spawn(self.clone().forget_retired());
-        }
         // Some may have been retired a moment ago.
-        if table.archives.len() >= 2 * MAX_ARCHIVES && !table.archives.contains(&archive) {
+        self.archives.send_if_modified(|ids| ids.len() < 2 * MAX_ARCHIVES && ids.insert(archive));
+        if !self.archives.borrow().contains(&archive) {
             return;
         }
-        table.archives.insert(archive);
+        table.informants.insert(archive);
         for (name, mark, age) in points {
             if let Some(row) = table.rows.get_mut(&name) {
                 let made = Instant::now().checked_sub(age).unwrap_or(row.safe_at());
@@ -189,6 +176,7 @@ impl Changes {
     pub fn lag(&self) -> Option<Duration> {
         self.table.lock().asked_at?;
         let table = self.look();
+        table.asked_at?;
         let behind = table.rows.values().filter(|row| !row.is_stored());
         let since = behind.map(Row::safe_at).chain(table.unserved.values().map(|it| it.safe_at));
         let stuck = table.rows.values().flat_map(|row| row.behind.values()).map(|(_, since)| *since);
@@ -198,6 +186,7 @@ impl Changes {
     fn look(&self) -> MutexGuard<'_, Table> {
         let running = self.archivers();
         let mut table = self.table.lock();
+        table.forget_all_but(&self.archives.borrow());
         table.looks += 1;
         let (now, look, mut before) = (Instant::now(), table.looks, std::mem::take(&mut table.rows));
         let unserved = std::mem::take(&mut table.unserved);

@@ -4,6 +4,7 @@
 //! that arrives late, cannot undo a later one.
 
 mod archive;
+mod archives;
 mod backup;
 mod bills;
 mod changes;
@@ -39,7 +40,8 @@ pub(crate) fn register(placer: &Placer, disk: &Path, services: &mut Services, re
     const ROLES: &[Role] = Power::Operate.roles();
     let first_reading = roster::start(placer.enclave().env().clone(), disk.to_owned());
     let restorer = Arc::new(restore::Restorer::new(placer.clone(), disk));
-    let changes = changes::Changes::new(placer.enclave().clone());
+    let archives = archives::start(placer.enclave().env().clone(), disk.to_owned());
+    let changes = changes::Changes::new(placer.enclave().clone(), archives);
     registry.register_collector(Box::new(changes.clone()));
     let served = (placer.clone(), restorer.clone(), changes.clone());
     services.add(ORDERS_SERVICE, Power::Look.roles(), move |peer, link| {
