@@ -39,7 +39,7 @@ Attending those would add 10,800. A host with a few dozen tenants attends all fo
 A watching host's word on which replicas it can reach is not counted, or idle hosts could outvote those with tenants on who leads.
 
 The rule was first put as "every host that the group or any judged host knows". With every host watching, the second part needs no message: a judged host that knows of a host which the group has lost has itself heard a lost entry, and forces the group.
-That fails only if it crashed within seconds of that host's first start.
+I thought that this covered every newcomer, unless the others crashed within seconds of its first start. It does not: if they have gone back too, or have been down since, nobody who is judged knows of it ([B3290](bugs/B3290-the-wait-misses-a-host-that-joined-since.md)).
 
 ## The model
 

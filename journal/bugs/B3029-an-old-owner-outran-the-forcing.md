@@ -14,7 +14,7 @@ A link was served once its own host's landmarks had passed. Another host's forci
 
 ## Fix
 
-After most replicas have started together, the group [waits for its hosts](../the-wait-for-hosts.md), for 3 s at most.
+After most replicas have started together, the group [waits for its hosts](../the-wait-for-hosts.md), for 3 s at most. It does not wait for a host that it has lost, which is [B3290](B3290-the-wait-misses-a-host-that-joined-since.md).
 
 ## Test
 

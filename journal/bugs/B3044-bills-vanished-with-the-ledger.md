@@ -16,7 +16,7 @@ After `ledger force`, `usage` exited 0 with no rows. After `reinstate`, a delete
 
 `reinstate` puts those back. Until it has, `usage` fails if some counts have no account, and a host keeps that tenant or is unheard.
 
-A deleted tenant whose name was given away before `reinstate` still has no row until the name is free again.
+If a deleted tenant's name was given away before `reinstate`, its row comes from its holders' tombstone, for as long as one of them answers.
 
 ## Test
 

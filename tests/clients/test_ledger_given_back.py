@@ -3,10 +3,14 @@
 import json
 import shutil
 import subprocess
+import threading
 import time
+from contextlib import closing
 
 import pytest
-from lab import Lab, Labs
+from archives import tenant_in
+from fleet import KEELBOX, running
+from lab import Lab, Labs, via
 from operating import await_refusal, create, ledger_going_back, save_ledger
 from test_ledger_power_cuts import empty, force, reinstate
 from waiting import eventually
@@ -44,7 +48,8 @@ def test_an_old_disk_brings_no_deleted_tenant_back_after_a_lost_ledger(labs: Lab
 
 
 @pytest.mark.bug("B3044")
-def test_no_bill_is_left_out_after_a_lost_ledger(labs: Labs) -> None:
+@pytest.mark.parametrize("is_name_reused", [False, True])
+def test_no_bill_is_left_out_after_a_lost_ledger(labs: Labs, is_name_reused: bool) -> None:
     lab = labs.start("--copies=1", "--ledger-groups=1", hosts=1, tenants=2)
 
     def billed(report: str) -> list[str]:
@@ -57,8 +62,9 @@ def test_no_bill_is_left_out_after_a_lost_ledger(labs: Labs) -> None:
     lose_every_disk(lab)
     refused = lab.operate("usage")
     assert refused.returncode and "keelbox reinstate" in refused.stderr, refused.stdout
+    reused = [create(lab, lab.tenants[1].name).name] if is_name_reused else []
     reinstate(lab)
-    assert billed(lab.admin("usage", "--json")) == before
+    assert billed(lab.admin("usage", "--json")) == before + reused
 
 
 @pytest.mark.bug("B3034")
@@ -108,3 +114,29 @@ def test_a_command_takes_no_fence_of_the_newest_disks_for_its_own(labs: Labs) ->
             pass
     if command.wait(120) == 0:
         eventually("it is suspended", lambda: "SUSPENDED" in str(lab.ask(tenant, "GET", "k")))
+
+
+@pytest.mark.bug("B3290", open="the old value is served")
+def test_a_host_that_joined_after_the_copy_is_heard_before_anybody_is_served(labs: Labs) -> None:
+    folder, flags = labs.new_folder(), ("--copies=1", "--ledger-groups=1", "--tenants=0", "--threads=2")
+    with running(folder, *flags, "--hosts=1") as fleet:
+        acme = tenant_in(fleet.admin("tenant", "create", "acme", "--json"))
+        fleet.redis(acme, relayed=False).set("k", "old")
+    for node in "ledger-0", "ledger-1", "ledger-2", "host-0":
+        shutil.copytree(folder / node, folder / f"{node}.old", ignore=shutil.ignore_patterns("*.sock"))
+    labs.enter_context(running(folder, *flags, "--hosts=2"))
+    lab = labs.enter_context(closing(Lab(folder, labs, {}, KEELBOX)))
+    lab.move(acme, "host-1")
+    lab.insist(via(acme, "host-1"), "SET", "k", "new")
+    lab.pause("host-1")
+    lab.kill("host-0")
+    shutil.rmtree(lab.disk("host-0"))
+    lab.disk("host-0").with_suffix(".old").rename(lab.disk("host-0"))
+    with ledger_going_back(lab):
+        lab.start("host-0")
+    # It reaches the group within the 3 s.
+    (waking := threading.Timer(2.5, lab.resume, ["host-1"])).start()
+    answers = []
+    while waking.is_alive():
+        answers.append(lab.ask(acme, "GET", "k"))
+    assert b"old" not in answers, "the old value is served"

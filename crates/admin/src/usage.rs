@@ -130,7 +130,6 @@ impl Admin {
         let listed = BTreeSet::from_iter(accounts.iter().map(|(it, _)| it.tenant));
         let others = heads.iter().filter(|head| !listed.contains(&head.tenant()));
         accounts.extend(others.map(|head| (head.into(), head.is_deleted())));
-        accounts.sort_by(|(a, _), (b, _)| a.name.cmp(&b.name));
         let live = || heads.iter().filter(|head| !head.is_deleted());
         let places = self.places(live(), &heard);
         let answers = join_all(places.iter().map(|place| self.settled_usage_at(place)));
@@ -157,7 +156,8 @@ impl Admin {
         }
         let mut strays = BTreeSet::from_iter(counts.iter().flat_map(|it| it.totals.keys().copied()));
         accounts.iter().for_each(|(it, _)| _ = strays.remove(&it.tenant));
-        self.require_accounts_whole(&strays).await?;
+        accounts.splice(0..0, self.lost_accounts(strays).await?.into_iter().map(|it| (it, true)));
+        accounts.sort_by(|(a, _), (b, _)| a.name.cmp(&b.name));
         Ok(Reading { accounts, missing_hosts, stored, counts, billed })
     }
 

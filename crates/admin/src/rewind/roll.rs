@@ -6,7 +6,7 @@ use anyhow::{Error, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use keelbox_chain::{HostName, TenantId, TenantName};
 use keelbox_enclave::admin::{Lost, require_free};
-use keelbox_ledger_client::{About, ForceId, GroupStatus};
+use keelbox_ledger_client::{About, Account, ForceId, GroupStatus};
 use tokio::time::{Instant, sleep};
 
 use super::{LEDGER_WENT_BACK, NAMES_AT_ONCE};
@@ -41,23 +41,22 @@ impl Admin {
     }
 
     /// For the ids of counts that no account has. Fails if any may be of a tenant that a reinstatement would bring back.
-    pub(crate) async fn require_accounts_whole(&self, strays: &BTreeSet<TenantId>) -> Result<()> {
+    /// Returns the accounts of the deleted ones that it would not, since their names are taken.
+    pub(crate) async fn lost_accounts(&self, mut strays: BTreeSet<TenantId>) -> Result<Vec<Account>> {
         let ask = |group| self.ledger.roll(group, About::Nothing);
         let rolls = self
             .of_ledger(join_all((0..self.ledger.groups()).filter(|_| !strays.is_empty()).map(ask)))
             .await?;
         if rolls.iter().all(|it| it.newest == ForceId::default()) {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let mut is_short = rolls.iter().any(|it| !it.unheard.is_empty());
-        let places = self.running_places().await?;
-        for Lost { head, refuses, .. } in
-            self.lost(&places, None, ORDER).await.into_iter().flat_map(|it| it.lost)
-        {
-            let name = &head.descriptor().name;
-            is_short = is_short
-                || strays.contains(&head.tenant())
-                    && (refuses || self.any_head(name).await?.is_none_or(|it| it.is_deleted()));
+        let (places, mut accounts) = (self.running_places().await?, Vec::new());
+        let lost = self.lost(&places, None, ORDER).await.into_iter().flat_map(|it| it.lost);
+        for Lost { head, .. } in Vec::from_iter(lost.filter(|it| strays.remove(&it.head.tenant()))) {
+            is_short |= !head.is_deleted()
+                || self.any_head(&head.descriptor().name).await?.is_none_or(|it| it.is_deleted());
+            accounts.push(Account::from(&head));
         }
         ensure!(
             !is_short,
@@ -65,7 +64,7 @@ impl Admin {
                 "{LEDGER_WENT_BACK}, and has lost tenants that have counts; start every host, and run `keelbox reinstate`"
             ))
         );
-        Ok(())
+        Ok(accounts)
     }
 
     /// One that `host` has last reported, and that the ledger still lacks.
