@@ -28,6 +28,8 @@ A power cut can leave any part of what was written since the last sync, with goo
 The two **seals** are entries that 0.9.0 skips, so they need no level, and a host can go back to that release. They cost a write of 42 bytes after each sync, which the next sync makes durable.
 A seal is under the host's own key and its ledger's id. So a stranger's file is not called damaged.
 
+It was wrongly guessed that those MACs made a shared `heads.new` harmless. [They did not](bugs/B3281-a-reload-damaged-heads.md), so each process now has its own.
+
 The first draft judged a file with no good seal by its first entry. Zeros from the middle of the first seal on passed that, as the seal still parsed. It is now judged by its first entry that is no seal.
 
 ## Voids

@@ -75,9 +75,9 @@ def test_a_mirrors_folder_that_hangs_stops_counting_and_its_others_are_still_che
 
 
 def await_rest(lab: Lab, host: str) -> None:
-    """Returns once the host has written nothing for some time, after its tenants' last checkpoints."""
+    """Returns once the host writes nothing but `heads`, some time after its tenants' last checkpoints."""
     seen: list[bytes] = []
-    listing = ["find", str(lab.disk(host)), "-type", "f", "-printf", "%p %T@"]
+    listing = ["find", str(lab.disk(host)), "-type", "f", "!", "-name", "heads*", "-printf", "%p %T@"]
 
     def is_at_rest() -> bool:
         seen.append(subprocess.run(listing, capture_output=True).stdout)

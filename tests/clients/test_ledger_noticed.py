@@ -153,6 +153,23 @@ def test_a_fresh_file_of_heads_that_cannot_be_read_stops_no_sign_up(labs: Labs) 
     assert lab.insist(create(lab, "next"), "DBSIZE") == 0
 
 
+@pytest.mark.bug("B3281")
+def test_a_fresh_file_of_heads_is_none_that_another_process_still_writes(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    lab.stop("host-0")
+    fresh = lab.disk("host-0") / "heads.new"
+    # This stands for a predecessor that has begun its own, and goes on at its own offset.
+    with fresh.open("wb", buffering=0) as predecessor:
+        lab.start("host-0")
+        eventually("it has been taken in", lambda: not fresh.exists())
+        lab.kill("host-0")
+        predecessor.seek(100)
+        predecessor.write(bytes(100))
+    lab.start("host-0")
+    lab.settle()
+    assert "cannot read the heads" not in lab.log("host-0")
+
+
 @pytest.mark.bug("B1961")
 def test_a_loss_that_only_commits_show_forces_the_group(labs: Labs) -> None:
     """The host's saved landmark is from before the copy."""

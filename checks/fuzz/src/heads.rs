@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-use keelbox_chain::{Descriptor, FenceKind, Head, Lineage, Record, TenantId, Version};
+use keelbox_chain::{Descriptor, FenceKind, Head, Lineage, Record, RunId, TenantId, Version};
 use keelbox_machine::{Disk, memory::MemoryDisk};
 use keelbox_mirror::HeadsFile;
 use keelbox_seal::{Keyring, TenantKey};
@@ -51,7 +51,7 @@ static GOOD: LazyLock<Good> = LazyLock::new(|| {
 });
 
 fn load(disk: &MemoryDisk, keys: &Keyring) -> Arc<HeadsFile> {
-    let file = HeadsFile::new(store(disk), keys.clone(), None);
+    let file = HeadsFile::new(store(disk), keys.clone(), RunId(disk.machine().random()), None);
     file.load();
     file
 }

@@ -74,7 +74,7 @@ impl Host {
         registry: &mut Registry,
     ) -> Arc<Self> {
         let host = Arc::new(Self {
-            heads: HeadsFile::new(log.store().clone(), keys.clone(), Some(ledger.clone())),
+            heads: HeadsFile::new(log.store().clone(), keys.clone(), me.run, Some(ledger.clone())),
             machine,
             me,
             ledger,

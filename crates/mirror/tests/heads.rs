@@ -2,7 +2,7 @@
 
 use std::{path::Path, sync::Arc};
 
-use keelbox_chain::{FenceKind, Head, Lineage};
+use keelbox_chain::{FenceKind, Head, Lineage, RunId};
 use keelbox_machine::{
     Disk, Open,
     memory::{Loss, MemoryDisk},
@@ -23,7 +23,7 @@ fn disk_with(golden: &[u8]) -> (MemoryDisk, Keyring) {
 fn load(disk: &MemoryDisk, keys: &Keyring) -> Arc<HeadsFile> {
     let store = Store::new(disk.machine(), Path::new("/disk"), Config::default());
     store.check_space();
-    let file = HeadsFile::new(store.files(), keys.clone(), None);
+    let file = HeadsFile::new(store.files(), keys.clone(), RunId(disk.machine().random()), None);
     file.load();
     file
 }
@@ -149,4 +149,26 @@ fn every_unread_file_is_kept_until_it_has_been_read() {
     let file = load(&disk, &keys);
     assert!(file.seen.whole().is_ok() && heads.iter().all(|head| has(&file, head)));
     assert!(disk.list(Path::new("/disk")).unwrap().iter().all(|it| !it.contains("unread")));
+}
+
+/// B3281. The first process has begun a fresh file when the second makes a whole save.
+#[test]
+fn two_processes_on_one_disk_never_write_into_one_file() {
+    let (disk, keys, head) = saved_disk();
+    let (first, second) = (load(&disk, &keys), load(&disk, &keys));
+    let held = disk.hold_syncs(Path::new("/disk/heads.new"));
+    let heads = std::thread::scope(|scope| {
+        let earlier = scope.spawn(|| save_a_boot(&first, &keys, &head));
+        let sync = tokio::runtime::Builder::new_current_thread()
+            .enable_time()
+            .build()
+            .unwrap()
+            .block_on(held.next());
+        drop(held);
+        let later = save_a_boot(&second, &keys, &boot(&keys, &head, 1));
+        drop(sync);
+        [earlier.join().unwrap(), later].map(|it| it.expect("it is saved"))
+    });
+    let file = load(&disk.copy_after_power_cut(Loss::All), &keys);
+    assert!(file.seen.whole().is_ok() && heads.iter().all(|head| has(&file, head)));
 }

@@ -256,11 +256,16 @@ fn a_write_just_after_a_move_to_other_holders_altogether_is_kept() {
 fn no_write_rests_on_a_move_that_the_mirrors_cannot_remember() {
     play(Shape { hosts: 6, tenants: 6, ..quiet() }, |fleet, _| {
         fleet.run_for(TIDIED);
-        let disks = Vec::from_iter(fleet.hosts.iter().map(|&host| fleet.world.disk(host).machine().disk));
-        for disk in &disks {
+        let hosts = fleet.hosts.clone();
+        let block = |host| {
+            let run = fleet.in_enclave(host, async |enclave| enclave.env().me.run);
+            let fresh = format!("/disk/heads.new.{}", fleet.wait(run).flatten().unwrap());
+            let disk = fleet.world.disk(host).machine().disk;
             disk.remove(Path::new("/disk/heads")).unwrap();
-            disk.create_dir(Path::new("/disk/heads.new")).unwrap();
-        }
+            disk.create_dir(Path::new(&fresh)).unwrap();
+            (disk, fresh)
+        };
+        let disks = Vec::from_iter(hosts.into_iter().map(block));
         let (head, name) = (fleet.head(0).unwrap(), fleet.names[0].clone());
         let mut names = fleet.hosts.iter().map(|&host| fleet.host_name(host));
         let to = names.find(|name| head.descriptor().holders().all(|holder| holder != name)).unwrap();
@@ -268,7 +273,7 @@ fn no_write_rests_on_a_move_that_the_mirrors_cannot_remember() {
         fleet.run_for(SAVED);
         assert!(generation(fleet) > head.generation().number);
         assert!(fleet.ask_owner(0, &[Request::Put(0)]).is_err());
-        disks.iter().for_each(|disk| disk.remove_dir(Path::new("/disk/heads.new")).unwrap());
+        disks.iter().for_each(|(disk, fresh)| disk.remove_dir(Path::new(fresh)).unwrap());
         assert_served(fleet);
     });
 }

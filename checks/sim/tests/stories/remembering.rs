@@ -31,9 +31,10 @@ fn write_twice(fleet: &mut Fleet, owner: Site) -> Head {
 
 fn is_on_disk(fleet: &Fleet, host: Site, head: &Head) -> bool {
     let (disk, record, mut is_found) = (fleet.world.disk(host).copy(), head.last.bytes(), false);
-    for file in ["/disk/heads", "/disk/heads.new"] {
-        let _ = disk
-            .tamper(Path::new(file), |bytes| is_found |= bytes.windows(record.len()).any(|it| it == record));
+    for file in
+        disk.files(Path::new("/disk")).iter().filter(|it| it.to_string_lossy().starts_with("/disk/heads"))
+    {
+        disk.tamper(file, |bytes| is_found |= bytes.windows(record.len()).any(|it| it == record)).unwrap();
     }
     is_found
 }

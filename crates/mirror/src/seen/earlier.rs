@@ -1,17 +1,22 @@
 //! Which of the files of heads that earlier processes have left are still unread. No I/O.
 //!
-//! No unread file is written over or removed: it is set aside under a name of its own. One that was set aside goes only once it
-//! has been read whole, and a fresh file has all that it held.
+//! No unread file is written over or removed: it is set aside under a name of its own. One that was set aside, or that
+//! another process has left fresh, goes only once it has been read whole, and a later file has all that it held.
 
 use std::collections::BTreeMap;
 
 pub(super) const NAME: &str = "heads";
+/// Each process adds its run to this, but for those of releases up to 0.9.0.
 pub(super) const FRESH_NAME: &str = "heads.new";
 const ASIDE_NAME: &str = "heads.unread";
 
 /// The names for files that are set aside, in the order of their use.
 pub(super) fn aside_names() -> impl Iterator<Item = String> {
     [ASIDE_NAME.into()].into_iter().chain((2u64..).map(|number| format!("{ASIDE_NAME}.{number}")))
+}
+
+pub(super) fn is_fresh(name: &str) -> bool {
+    name.strip_prefix(FRESH_NAME).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
 }
 
 fn is_aside(name: &str) -> bool {
@@ -31,11 +36,13 @@ impl Earlier {
     /// The files to read, oldest first, given the names in the disk's folder if those could be listed.
     pub fn due(&mut self, listed: Option<Vec<String>>) -> Vec<String> {
         self.is_listed |= listed.is_some();
-        for name in listed.into_iter().flatten().filter(|it| is_aside(it)) {
+        for name in listed.into_iter().flatten().filter(|it| is_aside(it) || is_fresh(it)) {
             self.files.entry(name).or_default();
         }
-        let aside = self.files.keys().filter(|it| is_aside(it)).cloned();
-        aside.chain([NAME.into(), FRESH_NAME.into()]).collect()
+        self.files.entry(NAME.into()).or_default();
+        let mut names = Vec::from_iter(self.files.keys().cloned());
+        names.sort_by_key(|it| !is_aside(it));
+        names
     }
 
     /// What has been read once is in memory, whatever a later read gives.
@@ -43,18 +50,22 @@ impl Earlier {
         *self.files.entry(name.into()).or_default() |= is_whole;
     }
 
-    /// Whether the file must be set aside before its name is used again.
     pub fn is_unread(&self, name: &str) -> bool {
         self.files.get(name) != Some(&true)
+    }
+
+    /// The files that must be set aside before a fresh one gets its name.
+    pub fn in_the_way(&self) -> Vec<String> {
+        self.files.keys().filter(|it| self.is_unread(it) && !is_aside(it)).cloned().collect()
     }
 
     pub fn note_set_aside(&mut self, name: &str, aside: String) {
         self.files.extend([(name.into(), true), (aside, false)]);
     }
 
-    /// The files that were set aside, and may go once a file that is begun after this call has been synced.
+    /// The files that may go once a file that is begun after this call has been synced.
     pub fn regained(&self) -> Vec<String> {
-        let regained = self.files.iter().filter(|(name, is_read)| **is_read && is_aside(name));
+        let regained = self.files.iter().filter(|(name, is_read)| **is_read && *name != NAME);
         regained.map(|(name, _)| name.clone()).collect()
     }
 
@@ -64,9 +75,6 @@ impl Earlier {
 
     /// Whether this process knows all that its predecessors have saved.
     pub fn is_whole(&self) -> bool {
-        self.is_listed
-            && !self.is_unread(NAME)
-            && !self.is_unread(FRESH_NAME)
-            && self.files.values().all(|it| *it)
+        self.is_listed && self.files.values().all(|it| *it)
     }
 }

@@ -1,7 +1,7 @@
 //! `<disk>/heads`, which keeps what a host [remembers](Seen) from one process to the next, in [this layout](super::layout).
 //!
 //! A head outlives the process once it is written, so no write waits for a sync. A fresh file takes the writes at once, as
-//! `heads.new`, and gets its name when it has been synced. A start reads both, and [those that were set aside](super::earlier).
+//! `heads.new.<run>`, and gets its name when it has been synced. A start reads all of those, and [those that were set aside](super::earlier).
 
 use std::{
     io,
@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Head, Lineage, TenantId};
+use keelbox_chain::{Head, Lineage, RunId, TenantId};
 use keelbox_ledger_client::Client;
 use keelbox_machine::{File, Machine, Open, is_fault};
 use keelbox_seal::Keyring;
@@ -25,7 +25,7 @@ use tokio::{
 
 use super::{
     Earlier, Memo, Named, Rests, Seen, Table,
-    earlier::{FRESH_NAME, NAME, aside_names},
+    earlier::{FRESH_NAME, NAME, aside_names, is_fresh},
     layout::{Layout, unchecked_heads},
 };
 
@@ -41,6 +41,8 @@ pub struct HeadsFile {
     keys: Keyring,
     layout: Layout,
     store: Store,
+    /// In a reload two processes save on one disk, and neither may write or rename the other's file.
+    fresh_name: String,
     /// Where memos come from and go to.
     ledger: Option<Client>,
     /// `None` until this process has written a file of its own, and after any failure.
@@ -68,7 +70,7 @@ struct Appending {
 
 impl HeadsFile {
     /// No I/O.
-    pub fn new(store: Store, keys: Keyring, ledger: Option<Client>) -> Arc<Self> {
+    pub fn new(store: Store, keys: Keyring, run: RunId, ledger: Option<Client>) -> Arc<Self> {
         let (machine, id) = (store.machine().clone(), ledger.as_ref().map(Client::id).unwrap_or_default());
         Arc::new(Self {
             seen: Seen::default(),
@@ -76,6 +78,7 @@ impl HeadsFile {
             machine,
             keys,
             store,
+            fresh_name: format!("{FRESH_NAME}.{run}"),
             ledger,
             open: Mutex::default(),
             syncing: Mutex::default(),
@@ -87,7 +90,8 @@ impl HeadsFile {
 
     /// Blocking. Reads what earlier processes have saved. [`Seen::whole`] then says whether that is all.
     pub fn load(&self) {
-        let listed = list(&self.store);
+        let mut listed = list(&self.store);
+        listed.iter_mut().for_each(|names| names.retain(|it| *it != self.fresh_name));
         let names = self.seen.table.lock().earlier.due(listed);
         let (mut files, mut outcomes, mut oldest) = (Vec::new(), Vec::new(), None);
         for name in names {
@@ -95,7 +99,7 @@ impl HeadsFile {
             let contents = bytes.iter().flatten().map(|it| self.layout.decode(it)).next().unwrap_or_default();
             oldest = oldest.or_else(|| bytes.iter().flatten().flat_map(|it| unchecked_heads(it)).next());
             // A power cut can leave anything of a fresh file.
-            let is_damaged = contents.is_damaged && name != FRESH_NAME;
+            let is_damaged = contents.is_damaged && !is_fresh(&name);
             outcomes.push((name, bytes.err().or(is_damaged.then(|| io::Error::other("it is damaged")))));
             files.push(contents);
         }
@@ -254,7 +258,7 @@ impl HeadsFile {
 
     /// Whether the file under its name has grown with it. A clone on this disk puts its own there.
     fn has_its_name(&self, appending: &Appending) -> bool {
-        let path = self.store.disk_dir().join(if appending.is_fresh { FRESH_NAME } else { NAME });
+        let path = self.store.disk_dir().join(if appending.is_fresh { &self.fresh_name } else { NAME });
         let size = self.machine.disk.open(&path, Open::Existing).and_then(|file| file.size());
         size.is_ok_and(|size| size == appending.len)
     }
@@ -262,12 +266,11 @@ impl HeadsFile {
     fn begin_file(&self, bytes: &[u8]) -> io::Result<Appending> {
         let (disk, dir, len) = (&self.machine.disk, self.store.disk_dir(), bytes.len() as u64);
         disk.create_dir(dir)?;
-        self.set_aside_if_unread(FRESH_NAME)?;
-        let (path, headroom) = (dir.join(FRESH_NAME), self.store.headroom());
+        let (path, headroom) = (dir.join(&self.fresh_name), self.store.headroom());
         let fill = || {
             let file =
                 headroom.insist_on_creating(|| headroom.create(|| disk.open(&path, Open::OrCreate)))?;
-            // It may hold a predecessor's last heads, so it is never empty in between.
+            // It may hold the last heads of an earlier try, so it is never empty in between.
             self.write_at(&*file, bytes, 0)?;
             file.truncate(len).map(|()| file)
         };
@@ -283,11 +286,8 @@ impl HeadsFile {
         Ok(Appending { file, len, max_len, synced_len: 0, syncs: 0, is_fresh: true, memo: Memo::default() })
     }
 
-    fn set_aside_if_unread(&self, name: &str) -> io::Result<()> {
+    fn set_aside(&self, name: &str) -> io::Result<()> {
         let (disk, dir) = (&self.machine.disk, self.store.disk_dir());
-        if !self.seen.table.lock().earlier.is_unread(name) {
-            return Ok(());
-        }
         let taken = disk.list(dir)?;
         let aside = aside_names().find(|it| !taken.contains(it)).expect("the names never end");
         if taken.iter().any(|it| it == name) {
@@ -300,7 +300,7 @@ impl HeadsFile {
         Ok(())
     }
 
-    /// Blocking. Syncs what has been written, and gives a fresh file its name. False if a write has given that file up.
+    /// Blocking. Syncs what has been written, and gives a fresh file its name. False if that file has been given up.
     fn sync(&self) -> io::Result<bool> {
         let mut open = self.open.lock();
         let Some(appending) = open.take() else { return Ok(false) };
@@ -327,8 +327,13 @@ impl HeadsFile {
             *open = Some(appending);
             return disk.sync_dir(dir).map(|()| true);
         }
-        self.set_aside_if_unread(NAME)?;
-        disk.rename(&dir.join(FRESH_NAME), &dir.join(NAME))?;
+        let in_the_way = self.seen.table.lock().earlier.in_the_way();
+        in_the_way.iter().try_for_each(|name| self.set_aside(name))?;
+        match disk.rename(&dir.join(&self.fresh_name), &dir.join(NAME)) {
+            // Another process on this disk has taken it in.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+            renamed => renamed?,
+        }
         self.was_ours.store(true, SeqCst);
         // Each load is followed by a fresh file, so this one has all that these held.
         let regained = self.seen.table.lock().earlier.regained();
@@ -340,7 +345,10 @@ impl HeadsFile {
             self.seen.changed.notify_one();
         }
         disk.sync_dir(dir).inspect_err(|_| *self.open.lock() = None)?;
-        for name in regained.iter().filter(|name| disk.remove(&dir.join(name)).is_ok()) {
+        let is_gone = |name: &&String| {
+            disk.remove(&dir.join(name)).err().is_none_or(|it| it.kind() == io::ErrorKind::NotFound)
+        };
+        for name in regained.iter().filter(is_gone) {
             self.seen.table.lock().earlier.note_removed(name);
         }
         Ok(true)
@@ -413,7 +421,8 @@ mod tests {
         let load = || {
             let store = keelbox_region::Store::new(disk.machine(), Path::new("/disk"), Default::default());
             store.check_space();
-            let file = HeadsFile::new(store.files(), Keyring::from_bytes([1; 32], "host"), None);
+            let file =
+                HeadsFile::new(store.files(), Keyring::from_bytes([1; 32], "host"), RunId([0; 16]), None);
             file.load();
             file
         };
