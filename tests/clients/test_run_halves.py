@@ -1,6 +1,7 @@
 """Half of a program's input or output never passes for the whole, and a job lives or dies as a whole."""
 
 import os
+import select
 import signal
 import subprocess
 import time
@@ -243,3 +244,34 @@ def test_a_daemon_does_not_vouch_for_output_that_is_lent_late(
             time.sleep(3)
             os.write(run.stdin.fileno(), b"\n")
             assert job.wait(PATIENCE) == 125
+
+
+@pytest.mark.bug("B3300")
+def test_a_hang_up_cuts_the_input_of_a_slow_reader_too(runner: Runner) -> None:
+    reader = shell("trap '' HUP; echo; sleep 8; cat >/dev/null; echo whole")
+    with (
+        started(["cat", "/dev/zero"]) as producer,
+        started(runner.argv(reader, "--no-volume"), stdin=producer.stdout, env=runner.environment) as run,
+    ):
+        assert read_line(run.stdout) == "\n"
+        time.sleep(1)
+        run.send_signal(signal.SIGHUP)
+        producer.kill()
+        assert (read_line(run.stdout), run.wait(PATIENCE)) == ("", 125)
+
+
+@pytest.mark.bug("B3301")
+def test_an_input_that_ended_before_the_signal_is_whole(runner: Runner) -> None:
+    reader = python(
+        "import signal, sys; signal.pthread_sigmask(signal.SIG_BLOCK, [1]); print(); signal.sigwait([1])\n"
+        "print(len(sys.stdin.buffer.read()))"
+    )
+    with started(runner.argv(reader, "--no-volume"), stdin=subprocess.PIPE, env=runner.environment) as run:
+        assert read_line(run.stdout) == "\n" and run.stdin is not None
+        sent = 0
+        while select.select([], [run.stdin], [], 2)[1]:
+            sent += os.write(run.stdin.fileno(), bytes(4096))
+        run.stdin.close()
+        time.sleep(2)
+        run.send_signal(signal.SIGHUP)
+        assert (read_line(run.stdout), run.wait(PATIENCE)) == (f"{sent}\n", 0)

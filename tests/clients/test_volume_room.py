@@ -565,3 +565,13 @@ def test_dead_keys_refuse_no_write_to_a_volume(runner: Runner, call: str) -> Non
     with runner.start(python(AT_THE_QUOTA + source)) as run:
         assert read_line(run.stdout) == "\n" and records.delete("queue")
         assert run.communicate(b"\n", PATIENCE)[0] == b"True\n"
+
+
+@pytest.mark.bug("B3302", open="No space left")
+def test_idle_volumes_refuse_no_write_that_fits(runner: Runner) -> None:
+    set_quota(runner, "400MiB")
+    with ExitStack() as stack:
+        for number in range(7):
+            idle = stack.enter_context(runner.start(shell("echo; cat"), f"--volume=v{number}"))
+            assert read_line(idle.stdout) == "\n"
+        runner.output(python("open('f', 'wb').write(bytes(70 << 20))"))

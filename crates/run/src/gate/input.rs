@@ -12,6 +12,7 @@ use rustix::stdio::stdin;
 use rustix::termios::{self, LocalModes, SpecialCodeIndex, isatty};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 const INPUT_CHUNK_BYTES: usize = 64 << 10;
@@ -45,6 +46,9 @@ pub fn feed_input(command: OwnedFd, mut note_key: impl FnMut(Signal)) -> Result<
     let mut buffer = vec![0; INPUT_CHUNK_BYTES];
     let in_background = || termios::tcgetpgrp(stdin()).is_ok_and(|group| group != rustix::process::getpgrp());
     let patience = isatty(stdin()).then_some(LINES_POLL);
+    // A slow command keeps us from reading the end for any time, so that is judged as it happens.
+    let judge = || has_lost_producer(None) && cuts::may_have_cut_input();
+    let mut verdict = has_producer().then(|| std::thread::Builder::new().spawn(judge).ok()).flatten();
     loop {
         let has_lines = !TAKEN.lock().lines.is_empty();
         if !has_lines {
@@ -69,7 +73,7 @@ pub fn feed_input(command: OwnedFd, mut note_key: impl FnMut(Signal)) -> Result<
                 }
             }
             Err(Errno::INTR | Errno::AGAIN) => {}
-            Ok(_) if has_producer() && cuts::may_have_cut_input() => {
+            Ok(_) if has_producer() && is_cut(verdict.take()) => {
                 std::thread::sleep(CUT_PATIENCE);
                 if sys::has_hung_up(command.as_fd()) {
                     return Ok(());
@@ -95,6 +99,20 @@ pub fn feed_input(command: OwnedFd, mut note_key: impl FnMut(Signal)) -> Result<
 fn has_producer() -> bool {
     let kind = rustix::fs::fstat(stdin()).map(|it| FileType::from_raw_mode(it.st_mode));
     matches!(kind, Ok(FileType::Fifo | FileType::Socket))
+}
+
+/// It shows even while bytes are unread.
+fn has_lost_producer(patience: Option<&Timespec>) -> bool {
+    rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&stdin(), PollFlags::RDHUP)], patience)) != Ok(0)
+}
+
+/// Call it once the end has been read. A named pipe may have had another producer since the `verdict`.
+fn is_cut(verdict: Option<JoinHandle<bool>>) -> bool {
+    let is_named = std::fs::read_link("/proc/self/fd/0").map_or(true, |it| it.is_absolute());
+    match verdict.filter(|_| has_lost_producer(Some(&Timespec::default()))) {
+        Some(verdict) => verdict.join().unwrap_or(true) || is_named && cuts::may_have_cut_input(),
+        None => cuts::may_have_cut_input(),
+    }
 }
 
 /// Whether our input is `/dev/null`.
