@@ -1,0 +1,83 @@
+# Making CI dependable
+
+Three changes in a row were refused, each for one to three tests of about 3,400. No test may be run again, given more time or dropped, so each failure had to be traced.
+All figures are of debug builds, on 32 cores that other builds shared, at a load of 80 to 330.
+
+## What refused them
+
+The refused runs' logs were not kept, so the match is inferred from repeats of each test.
+
+| Test | Cause | Whose |
+|---|---|---|
+| Overlapping sign-ups | A repeat took an old tombstone for its own tenant's ([B2401](bugs/B2401-a-live-tenant-called-deleted.md)) | The product's |
+| A download through a deletion | [B3064](bugs/B3064-a-deletion-cuts-a-download.md) | The product's |
+| A tenant that fills the disk | [B3059](bugs/B3059-a-delete-waits-on-a-full-disk.md) | The product's |
+| Lost history | It waited for 64 MiB of anchors, and used 159 of its 180 s | The test's |
+
+So every wait now notes the share of its limit that it has used, and a run ends with those over half.
+
+## Tests that were mended
+
+| Test | Cause | Change | Evidence |
+|---|---|---|---|
+| Those that use `MockDns` | It took a port that was free for TCP, and assumed so for UDP | It takes one that is free for both | With 3,000 UDP ports in use, 20 of 200 starts failed before, and none after |
+| A drain says that no host has room | A host looks at its free space once a second. A drain that came sooner was given room by the old figure, and succeeded | The test already waited for the new figure, but took a failed scrape for 0 bytes. Now it does not | Without the wait, and with the disk filled just after a look, 2 of 6 failed. Otherwise 30 of 30 passed, with the wait or without. The first failure's text was not at hand, so the match is inferred |
+| A paused ledger makes no write apply twice | A witness ignores what waits on a closed link, so no write need take effect, and then no count can show a repeat | A second case holds back only the ledger's answers, and demands an `UNKNOWN` write that took effect once | 10 of 10 |
+| SQLite, git and PostgreSQL under kills | Their programs drew unseeded numbers | They take seeds from the test's | 10 of 10 each. Where a kill lands still varies |
+| Copies of large hashes | Each `COPY` races a request's 4 s | 320,000 fields under a cap of 400 MiB, for 480,000 under 512 | See below |
+
+### The copies
+
+One `COPY` of 480,000 fields took 1.5 s of a core. Three at once share two threads for long work, and a pool that does not hold all three. So some try starts late, misses its 4 s, and is lost.
+About 40% of a copy is the hash map of its writes, and the profile shows nothing else that is large. So it was not made cheaper.
+
+| Cap | Fields | Peak | Share of the cap | Tries | All done after | Load |
+|---|---|---|---|---|---|---|
+| 512 MiB | 480,000 | 335 MiB | 65% | 15 | 18 s | 76 |
+| 400 MiB | 320,000 | 287 MiB | 72% | 7 | 12 s | 195 |
+| 400 MiB | 240,000 | 222 MiB | 56% | 3 | 3 s | 173 |
+
+Each row is one run. The third has no race, but presses less on the cap, so the second was chosen. No host takes a cap under 400 MiB with this cache.
+The bug that the test is for added about 230 MiB at 480,000 fields. Two thirds of that would put the new peak near 440, a tenth over the cap, as it was before. That is arithmetic: the bug was not put back.
+
+**The race is smaller, and not gone.** The test passed ten times at a load of 100 to 195, but one of those runs used 42 of its 60 s.
+Taking the repeats in turn would end it, but then no two copies need be in memory at once.
+
+## A test that only a starved machine fails
+
+`test_a_stranger_who_knows_a_name_cannot_hold_that_tenants_lock` has a write wait behind a `KEYS` of a million keys, and demands no error. It was suspected that a stranger's login still kept the lock.
+These are rounds of 13 s, at a load of 170 to 195.
+
+| Beside the tenant | Longest `KEYS` | Longest gap between writes | The host's threads ran | They waited for a core |
+|---|---|---|---|---|
+| Nothing | 2.3 s | 2.4 s | 5 s | 12 s |
+| The flood | 2.2, 3.7 s | 2.2, 3.5 s | 9, 6 s | 37, 40 s |
+| The flood, and wrong logins | 3.3, 2.4, 3.5 s | 3.2, 2.4, 3.5 s | 9, 10, 7 s | 36, 35, 41 s |
+
+A write waits for one `KEYS`, with the logins or without. So the test fails when a starved `KEYS` takes 4 s. It is unchanged, since a shorter `KEYS` makes it less likely that a login is handed the lock amid the flood. It runs among the floods, which have four cores each.
+
+**The load average says little here.** With `sched_autogroup_enabled`, Linux shares the cores among sessions first. A whole run of the tests then gets as much as one build, and its tests starve one another. One test in a session of its own was hardly slowed at a load of 300.
+
+## Failures that were not explained
+
+Each was seen once, and neither test was changed.
+
+| Test | What it got | What was tried |
+|---|---|---|
+| `test_a_tenant_at_its_quota_can_fill_it_again_straight_after_a_flush` | `UNKNOWN` after 4 s, for the 7 MiB that follow the flush | 907 repeats took about 0.4 s, and at most 1.5. On a ninth of a core it took 1.9 s. The logs show no election, and the machine was not short of memory. It ran beside two tests of large flushes in a starved session, which is the likeliest cause |
+| `test_no_holder_serves_a_tenant_before_the_stand_ins_are_heard[paused]` | A closed connection, where an error was expected. Nothing was served | 60 repeats, with the `GET` from 0 to 6 s after the pause, all got `TRYAGAIN`. It was seen on unfinished work. A host that hears of the suspension does close its clients, after 0.5 s |
+
+## Waits that stay over half of their limit
+
+Each waits out a time that the product or a rule sets, and so hardly grows with the load. The limit is what the test asserts.
+
+| Test | Used | Limit | What it waits out |
+|---|---|---|---|
+| A tenant whose writes all stall pages, two cases | 32 s | 45 s | The rule's `for: 30s`, after a write has waited 1 s |
+| An adopted disk is labelled | 122 s | 240 s | The two minutes of [B201](bugs/B201-an-adopted-disk-stays-unlabelled.md) |
+| A client that vanishes is given up | 30 s | 40 s | A peer's 30 s of silence |
+| A client that has paused and vanishes | 27 s | 45 s | The same. At 60 s it would be closed in any case |
+| A client that reads nothing is closed | 62 s | 75 s | The minute for taking replies |
+| A writer that never waits holds up a stop | 17 s | 30 s | The host's 15 s. Its unit allows 30 |
+| An ended secret closes its uploads, two cases | 14 s | 20 s | By reading, 10 s of draining a body, and two waits of 2 s |
+| A relayed client that reads slowly, with two pauses: the whole test | 133 s | 180 s | Its own 128 s of sleep, to pass the owner's minute twice |
