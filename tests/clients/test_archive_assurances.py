@@ -169,3 +169,12 @@ def test_no_backup_fills_a_fleet_that_has_its_lost_first_ledgers_id(labs: Labs) 
     rebuilt = lose(labs, backup, is_new=False)
     assert "--new-ledger" in rebuilt.failure("tenant", "recover", tenant.name, "--as=back")
     rebuilt.recover(tenant.name, "back", "--same-ledger")
+
+
+@pytest.mark.bug("B1505", open="a lost ledger's id passes")
+def test_no_backup_fills_a_fleet_that_has_a_later_lost_ledgers_id(labs: Labs) -> None:
+    backup = Archive(lab := labs.start(hosts=1), str(back_up(lab, tenant := lab.tenants[0])))
+    rebuilt = lose(labs, lose(labs, backup), is_new=False)
+    assert rebuilt.attempt("tenant", "recover", tenant.name, "--as=back").returncode, (
+        "a lost ledger's id passes"
+    )

@@ -153,3 +153,13 @@ def test_an_archiver_that_cannot_reach_a_tenants_group_is_waited_for(labs: Labs)
 
     with ThreadPoolExecutor(len(lab.tenants)) as pool:
         assert min(pool.map(write_and_delete, lab.tenants)) > 1
+
+
+@pytest.mark.bug("B1952", open="the archive is passed over")
+def test_a_deletion_waits_for_an_archive_that_neither_the_ledger_nor_its_owner_knows(labs: Labs) -> None:
+    Archive.beside(lab := labs.start(hosts=1, tenants=0)).once()
+    lab.admin("tenant", "create", "later")
+    lose_the_ledger(lab)
+    assert lab.operate("tenant", "delete", "later", "--yes", "--timeout=5s").returncode, (
+        "the archive is passed over"
+    )

@@ -1,6 +1,7 @@
 """A name passes to a stranger once its tenant is deleted, and no order for the one acts on the other."""
 
 import json
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -105,6 +106,20 @@ def test_a_deletion_that_skips_the_archive_is_not_undone_by_a_fleets_recovery(la
     (archive := Archive.beside(lab := labs.start(hosts=1))).once("--every=1day")
     give_away(lab, lab.tenants[0].name, "--skip-archive")
     assert recover_all(lose(labs, archive)) == [], "the deleted tenant is back"
+
+
+@pytest.mark.bug("B3293", open="the deletion is not noted")
+def test_a_deletion_that_a_timers_round_lets_through_is_noted(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once("--every=1day")
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
+    deletion = lab.spawn(lab.program, f"--config={lab.folder}", "tenant", "delete", tenant.name, "--yes")
+    eventually("it holds the writes", lambda: lab.ask(tenant, "SET", "key", "last") != "OK")
+    deletion.send_signal(signal.SIGSTOP)
+    archive.once("--every=1day")
+    deletion.send_signal(signal.SIGCONT)
+    if deletion.wait():
+        pytest.skip("the round outlasted the hold")
+    assert archive.listed()[0]["deleted"], "the deletion is not noted"
 
 
 @pytest.mark.bug("B3010")

@@ -123,3 +123,18 @@ def test_a_recovery_goes_elsewhere_if_the_host_that_it_chose_is_drained(labs: La
         lab.admin("host", "drain", chosen)
         delay.over.set()
         assert made.result().host == other
+
+
+@pytest.mark.bug("B3143", open="the zone's replica is not judged")
+def test_a_zone_is_judged_with_a_replica_that_has_moved_there_since_the_callers_file(labs: Labs) -> None:
+    lab = install(
+        labs, hosts=1, replicas=1, tenants=0, keys={"host-0": 'zone = "a"', "ledger-0": 'zone = "b"'}
+    )
+    (older := lab.folder / "older.toml").write_text(Path(lab.cluster["admin_config"]).read_text())
+    plan = lab.folder / "fleet.toml"
+    plan.write_text(plan.read_text().replace('zone = "b"', 'zone = "a"'))
+    lab.admin("init", str(plan), "--out", f"{lab.folder}/fleet")
+    assert "no majority" in lab.operate("can-stop", "--zone=a").stderr
+    assert lab.operate("can-stop", "--zone=a", "--config", older).returncode, (
+        "the zone's replica is not judged"
+    )

@@ -1,0 +1,21 @@
+# B3294: after an outage of a day, a deletion by name is not guarded
+
+## Found by
+
+A model, testing the fix of [B3007](B3007-repeated-deletion-deleted-the-next-customer.md).
+
+## How it showed
+
+A tenant was deleted, and the fleet was down for 25 hours. A sign-up for the name was waiting as the ledger started. A deletion by name 2 s later deleted that tenant, in 3 runs of 4.
+
+## Cause
+
+An id's date is only a time that its creation follows, and a group's first answers give the time of its log. The guard takes that date for the creation's.
+
+## Fix
+
+None is built. An id should be dated by a fresh reading with little doubt. A deletion with `--id` is safe.
+
+## Test
+
+None yet, since it does not show in every run.
