@@ -38,4 +38,4 @@ The owner cannot tell a rewrite that adds bytes, as into a forgotten hole, from 
 
 ## Starting at the quota
 
-A database must start in order to delete, and first makes its lock file ([B3058](bugs/B3058-postgresql-could-not-restart-at-the-quota.md)). Asking only for that file's 100 bytes is enough at the quota, but not past it, where a deletion makes no room. So small files get 64 KiB out of the room for rewrites. Each file that is emptied renews 4 KiB. A run that opens a full volume begins with all of it, since a clean stop removes the lock file in the run before.
+A database must start in order to delete, and first makes its lock file ([B3058](bugs/B3058-postgresql-could-not-restart-at-the-quota.md)). Asking only for that file's 100 bytes is enough at the quota, but not past it, where a deletion makes no room. So small files get 64 KiB out of the room for rewrites. Each file that is emptied renews 4 KiB, up to 64 KiB in one run ([B3303](bugs/B3303-lock-files-bought-room.md)). A run that opens a full volume begins with all of it, since a clean stop removes the lock file in the run before.

@@ -22,4 +22,4 @@ Only a file with holes asks for whole blocks. And new names and small files have
 
 ## Cost
 
-Each run that opens a full volume can overdraw the quota by 64 KiB.
+Each run that opens a full volume can overdraw the quota by 128 KiB.

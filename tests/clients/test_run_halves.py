@@ -275,3 +275,10 @@ def test_an_input_that_ended_before_the_signal_is_whole(runner: Runner) -> None:
         time.sleep(2)
         run.send_signal(signal.SIGHUP)
         assert (read_line(run.stdout), run.wait(PATIENCE)) == (f"{sent}\n", 0)
+
+
+@pytest.mark.bug("B3304", open="a refusal has passed")
+def test_a_half_close_hides_no_unread_refusal(runner: Runner) -> None:
+    source = RECORDS + r"it.sendall(b'SET k 1\r\nRPUSH k 1\r\n'); it.shutdown(1); time.sleep(1); it.close()"
+    status = runner.finish(python(source), "--no-volume", "--records=6379")[0]
+    assert status == 125, "a refusal has passed for a success"

@@ -575,3 +575,17 @@ def test_idle_volumes_refuse_no_write_that_fits(runner: Runner) -> None:
             idle = stack.enter_context(runner.start(shell("echo; cat"), f"--volume=v{number}"))
             assert read_line(idle.stdout) == "\n"
         runner.output(python("open('f', 'wb').write(bytes(70 << 20))"))
+
+
+@pytest.mark.bug("B3303")
+def test_lock_files_buy_no_room_past_the_quota(runner: Runner) -> None:
+    source = """
+from pathlib import Path
+def save(number):
+    Path('lock').write_text('123'), Path(str(number)).write_bytes(bytes(3000)), os.remove('lock')
+print(next((number for number in range(500) if not fits(save, number)), 500))
+"""
+    set_quota(runner, "2MiB")
+    runner.output(python(AT_THE_QUOTA + "fill_up()"))
+    set_quota(runner, "1MiB")
+    assert int(runner.output(python(AT_THE_QUOTA + source))) < 100

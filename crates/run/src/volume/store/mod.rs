@@ -110,6 +110,8 @@ pub struct Store {
     /// The fleet's level has [`Fetch::Holes`] and [`Fetch::SweptUsage`].
     pub(super) may_ask_more: bool,
     spare_bytes: u64,
+    /// What emptied files have added to that. It is bounded too, since a file may have held less.
+    returned_bytes: u64,
     /// Since a call last found room.
     grace_used_bytes: usize,
     usage: Option<Usage>,
@@ -138,6 +140,7 @@ impl Store {
             room: Room::default(),
             may_ask_more: false,
             spare_bytes: 0,
+            returned_bytes: 0,
             grace_used_bytes: 0,
             usage: None,
             gaps: BTreeMap::new(),
@@ -361,8 +364,9 @@ impl Store {
     }
 
     pub fn truncate(&mut self, file: u64, len: u64) {
-        if len == 0 {
-            self.spare_bytes = MAX_SPARE_BYTES.min(self.spare_bytes + SPARE_BLOCK_BYTES);
+        if len == 0 && self.spare_bytes < MAX_SPARE_BYTES && self.returned_bytes < MAX_SPARE_BYTES {
+            self.spare_bytes += SPARE_BLOCK_BYTES;
+            self.returned_bytes += SPARE_BLOCK_BYTES;
         }
         self.outdate(file, len..u64::MAX);
         self.bytes.remove(file, len..u64::MAX);
