@@ -65,6 +65,8 @@ def pytest_runtest_makereport(
 
 def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter) -> None:
     """`scripts/test` names a file in $THIN_MARGINS, and ends with what that has."""
+    if "PYTEST_XDIST_WORKER" in os.environ:
+        return
     reports = [it for kind in terminalreporter.stats.values() for it in kind if hasattr(it, "when")]
     lines = [
         f"thin margin: {margin}, in {report.nodeid}\n"

@@ -128,13 +128,15 @@ def test_a_worker_that_the_run_kills_has_its_connection_reset(runner: Runner, ad
         assert take(killed) == RESET and ending(run) == (128 + signal.SIGTERM, "")
 
 
-@pytest.mark.bug("B25")
+@pytest.mark.bug("B25", "B3260")
 def test_a_sandbox_that_is_killed_from_outside_has_its_connections_reset(runner: Runner) -> None:
-    with serving(runner) as (run, port):
-        client = ask(port, 10, "lingers")
-        [sandbox] = children(run.pid)
-        sandbox.send_signal(signal.SIGKILL)
-        assert take(client) == RESET
+    """The kernel picks the order in which its threads end, so it takes many kills."""
+    for _ in range(40):
+        with serving(runner) as (run, port):
+            client = ask(port, 10, "lingers")
+            [sandbox] = children(run.pid)
+            sandbox.send_signal(signal.SIGKILL)
+            assert take(client) == RESET
 
 
 @pytest.mark.bug("B25")

@@ -289,9 +289,10 @@ impl Sandbox {
         }
     }
 
-    /// If the first process is killed, this is `false` before the kernel kills any other.
+    /// If the first process is killed, this is `false` before the kernel kills any other. Its descriptors may close
+    /// later than that, with the last of its threads.
     pub fn is_alive(&self) -> bool {
-        self.events.has_other_end()
+        !processes::is_exiting(self.pid.as_raw_pid() as u32) && self.events.has_other_end()
     }
 
     /// Blocks until there is news of the command. Gives `None` once it has ended.

@@ -41,6 +41,15 @@ pub fn is_busy(process: u32) -> bool {
     threads(process).filter_map(|thread| status(thread, "State")).any(|it| it.starts_with(['R', 'D']))
 }
 
+/// Whether its first thread has begun to exit: `PF_EXITING`, among the flags of `proc_pid_stat(5)`.
+pub(super) fn is_exiting(process: u32) -> bool {
+    const EXITING: u32 = 4;
+    let stat = fs::read(format!("/proc/{process}/stat")).unwrap_or_default();
+    let stat = String::from_utf8_lossy(&stat);
+    let flags = stat.rsplit(')').next().and_then(|it| it.split_whitespace().nth(6)?.parse::<u32>().ok());
+    flags.is_some_and(|flags| flags & EXITING != 0)
+}
+
 /// It reads only links, since a look at a file of the volume's could wait for the fleet.
 pub fn open_files(process: u32) -> impl Iterator<Item = (RawFd, PathBuf)> {
     descriptors(process)
