@@ -16,6 +16,15 @@ The refused runs' logs were not kept, so the match is inferred from repeats of e
 
 So every wait now notes the share of its limit that it has used, and a run ends with those over half.
 
+## What the next full run showed
+
+| Test | Cause |
+|---|---|
+| A sandbox that is killed from outside | A race in the product, in 5 to 9% of kills: [B3260](bugs/B3260-a-killed-sandboxs-half-answer-ended-in-order.md) |
+| A frozen disk that only reads meet | It waited for a host that writes nothing, but an idle host now saves `heads`. Its wait leaves that file out |
+| Two tests of the ledger's lanes, and one of the archive's register | They had cases for level 8 |
+| A write that is larger than the free space, on ext4 | See below |
+
 ## Tests that were mended
 
 | Test | Cause | Change | Evidence |
@@ -43,7 +52,10 @@ The bug that the test is for added about 230 MiB at 480,000 fields. Two thirds o
 **The race is smaller, and not gone.** The test passed ten times at a load of 100 to 195, but one of those runs used 42 of its 60 s.
 Taking the repeats in turn would end it, but then no two copies need be in memory at once.
 
-## A test that only a starved machine fails
+## Tests that fail on a starved machine
+
+`test_a_write_that_is_larger_than_the_free_space_is_refused_and_harms_nothing` got `UNKNOWN` after 4 s for its 60 MiB, where it demands `TRYAGAIN`. It ran beside the Rust tests, the models and other builds, while the load was between 110 and 330.
+At a load of 36 it passed 12 of 12, but the call took 2.3 to 2.8 s, with the client's sending. Where that goes was not traced. **The margin is thin, and the test is unchanged.**
 
 `test_a_stranger_who_knows_a_name_cannot_hold_that_tenants_lock` has a write wait behind a `KEYS` of a million keys, and demands no error. It was suspected that a stranger's login still kept the lock.
 These are rounds of 13 s, at a load of 170 to 195.
@@ -73,11 +85,14 @@ Each waits out a time that the product or a rule sets, and so hardly grows with 
 
 | Test | Used | Limit | What it waits out |
 |---|---|---|---|
-| A tenant whose writes all stall pages, two cases | 32 s | 45 s | The rule's `for: 30s`, after a write has waited 1 s |
+| A tenant whose writes all stall pages, two cases | 32 to 35 s | 45 s | The rule's `for: 30s`, after a write has waited 1 s |
 | An adopted disk is labelled | 122 s | 240 s | The two minutes of [B201](bugs/B201-an-adopted-disk-stays-unlabelled.md) |
-| A client that vanishes is given up | 30 s | 40 s | A peer's 30 s of silence |
+| A client that vanishes is given up | 28 to 30 s | 40 s | A peer's 30 s of silence |
 | A client that has paused and vanishes | 27 s | 45 s | The same. At 60 s it would be closed in any case |
 | A client that reads nothing is closed | 62 s | 75 s | The minute for taking replies |
 | A writer that never waits holds up a stop | 17 s | 30 s | The host's 15 s. Its unit allows 30 |
 | An ended secret closes its uploads, two cases | 14 s | 20 s | By reading, 10 s of draining a body, and two waits of 2 s |
-| A relayed client that reads slowly, with two pauses: the whole test | 133 s | 180 s | Its own 128 s of sleep, to pass the owner's minute twice |
+| A relayed client that reads slowly, with two pauses: the whole test | 130 to 133 s | 180 s | Its own 128 s of sleep, to pass the owner's minute twice |
+| A stranger cannot hold a tenant's lock: the whole test | 166 s | 300 s | Its own 139 s of sleep, in six floods |
+
+One wait does grow with the load. Stores through a mapping on a full disk used 5.5 of 10 s. That test shows an open bug, B1085, so missing the limit is an expected failure.

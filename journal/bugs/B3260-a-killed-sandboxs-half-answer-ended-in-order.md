@@ -19,7 +19,7 @@ The first process also counts as dead once `/proc` shows that it has begun to ex
 
 ## Test
 
-`pytest tests/clients -k B3260`, which kills 40 sandboxes.
+`pytest tests/clients -k B3260`, which kills 40 sandboxes. It failed 4 of 4 times without the fix, and passed 20 of 20 with it.
 
 ## Cost
 
