@@ -140,3 +140,43 @@ def test_a_host_that_joined_after_the_copy_is_heard_before_anybody_is_served(lab
     while waking.is_alive():
         answers.append(lab.ask(acme, "GET", "k"))
     assert b"old" not in answers, "the old value is served"
+
+
+@pytest.mark.bug("B3291", open="deletes the stranger")
+def test_a_repeated_deletion_spares_a_stranger_who_has_a_lost_tombstones_name(labs: Labs) -> None:
+    lab = labs.start("--copies=1", "--ledger-groups=1", hosts=2, tenants=0)
+    save_ledger(lab)
+    lab.insist(create(lab, "acme", "--host=host-1"), "SET", "k", "first")
+    lab.admin("tenant", "delete", "acme", "--yes")
+    with ledger_going_back(lab):
+        pass
+    eventually("the group is forced", lambda: is_forced(lab))
+    eventually("a stranger signs up", lambda: not lab.operate("tenant", "create", "acme").returncode)
+    assert lab.operate("tenant", "delete", "acme", "--yes").returncode, "the repeat deletes the stranger"
+
+
+@pytest.mark.bug("B3292", open="the old value is served")
+def test_a_host_that_misses_one_replica_is_heard_before_anybody_is_served(labs: Labs) -> None:
+    """It shows only if that replica wins the election."""
+    lab = labs.start("--copies=1", "--ledger-groups=1", hosts=3, tenants=0)
+    lab.insist(acme := create(lab, "acme", "--host=host-0"), "SET", "k", "old")
+    with lab.paused(*(rewound := ["host-0", "host-2", *lab.replicas])):
+        for disk in map(lab.disk, rewound):
+            shutil.copytree(disk, disk.with_suffix(".old"), ignore=shutil.ignore_patterns("*.sock"))
+    lab.move(acme, "host-1")
+    lab.insist(via(acme, "host-1"), "SET", "k", "new")
+    lab.stop("host-1")
+    lab.kill(*rewound)
+    for disk in map(lab.disk, rewound):
+        shutil.rmtree(disk)
+        disk.with_suffix(".old").rename(disk)
+    lab.start("host-1", flags=["--via=ledger-0=127.0.0.1:1"])
+    lab.start(*rewound)
+    answers = set()
+
+    def is_decided() -> bool:
+        answers.add(answer := lab.ask(acme, "GET", "k"))
+        return isinstance(answer, bytes) or "REFUSED" in str(answer)
+
+    eventually("it is served or refused", is_decided)
+    assert b"old" not in answers, "the old value is served"
