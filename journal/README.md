@@ -109,6 +109,8 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [witness-lanes](witness-lanes.md) | A witness keeps its second sync, since one cannot notice a lost flush. Each append has files of its own |
 | [noticed-rewinds](noticed-rewinds.md) | A ledger that lacks an entry which a host has heard forces itself, and only once |
 | [ledger-ids](ledger-ids.md) | Each ledger has an id in its certificates, and every later machine needs a warrant |
+| [the-wait-for-hosts](the-wait-for-hosts.md) | A group that has started hears its hosts before it serves anybody, for 3 s at most |
+| [remembering-heads](remembering-heads.md) | Every answer of a host's `heads` can be "unread". How damage is told from a torn tail, and when "no effect" is certain |
 
 ## Records and files
 
@@ -173,6 +175,9 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [a-filesystem-for-the-secret](a-filesystem-for-the-secret.md) | A run's secret lies on a filesystem that the sandbox leaves out |
 | [a-jobs-status](a-jobs-status.md) | A job's status is 0 only on proof |
 | [one-way-to-kill](one-way-to-kill.md) | A run stops processes, resets their sockets, and only then kills them |
+| [a-cut-input](a-cut-input.md) | An input that a signal may have cut never ends for the program |
+| [ends-that-prove-delivery](ends-that-prove-delivery.md) | Status 0 needs one of a list of ends |
+| [room-that-was-given](room-that-was-given.md) | Room that a volume was given stays given |
 
 ## Operating
 
@@ -201,6 +206,8 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [archive-manifests](archive-manifests.md) | What a model of the archive's manifests showed |
 | [reserving-ids](reserving-ids.md) | A clone's id is reserved in the ledger before it writes a byte |
 | [small-enclave](small-enclave.md) | One keyring, a smaller program for hosts, and S3 without `s3s` |
+| [names-and-ids](names-and-ids.md) | Every order can name its tenant's id, and for a day after a name is used again a deletion must |
+| [whole-rounds](whole-rounds.md) | An archive's round is whole only with the tenants that no host serves |
 
 ## Checking
 
@@ -216,6 +223,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [weather-check](weather-check.md) | Recording clients on bad links and disks, through `connect`, reloads and rekeys |
 | [earlier-runs](earlier-runs.md) | The runs of the simulator, the hostile host, the models and the fuzzers that later changes outdated |
 | [independent-check](independent-check.md) | A second checker, written from the documents alone, and its runs |
+| [dependable-ci](dependable-ci.md) | Each test that failed now and then, its cause, and why some waits stay near their limits |
 
 ## Measuring
 
@@ -237,6 +245,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [the-fleet-on-0.9.0](the-fleet-on-0.9.0.md) | The same table on the code that followed that release, `connect` on a group, and what stands in the way now |
 | [small-writes-beside-0.8.0](small-writes-beside-0.8.0.md) | Every run of the new write path in turn with 0.8.0 |
 | [the-tail-at-15000](the-tail-at-15000.md) | Why the p99 grew with a run's length, where a host's time goes, and a refill's four failures |
+| [cost-of-0.10.0](cost-of-0.10.0.md) | The peak and `SET`, in turn with 0.9.0 |
 
 ## Bugs
 

@@ -618,7 +618,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1502](B1502-audit-called-a-kept-receipt-given-up.md) | `audit` called a kept receipt given up | fixed |
 | [B1503](B1503-an-older-file-shut-out-a-healthy-machine.md) | A replacement from an older file shut out a healthy machine | fixed |
 | [B1504](B1504-a-silent-ledger-gave-a-serial-out-twice.md) | A replacement beside a silent ledger shut nobody out | fixed |
-| [B1505](B1505-a-recovered-fleet-obeys-a-replaced-machine.md) | A recovered fleet obeys a replica's replaced machine | fixed |
+| [B1505](B1505-a-recovered-fleet-obeys-a-replaced-machine.md) | A recovered fleet obeys a replica's replaced machine | fixed in part; the rest is open |
 | [B1506](B1506-a-clone-forgot-its-key-when-its-source-was-reused.md) | A repeated clone was refused once its source's name was reused | fixed |
 | [B1507](B1507-finish-named-the-wrong-machine.md) | `upgrade finish` named the wrong machine of a spread ledger | fixed |
 | [B1508](B1508-host-revoke-took-an-administrators-label.md) | `host revoke` took an administrator's label | fixed |
@@ -694,10 +694,10 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1941](B1941-an-old-authority-issues-for-a-lost-ledger.md) | A backup of `authority.toml` from before a recovery issues files for the lost ledger | fixed |
 | [B1950](B1950-unreported-commits-made-an-old-copy-current.md) | Commits that the ledger never heard of made an old copy current | fixed |
 | [B1951](B1951-hosts-relied-on-a-point-that-the-ledger-lacked.md) | The hosts relied on a point that the ledger had not heard of | fixed |
-| [B1952](B1952-a-forced-ledger-forgot-the-archive.md) | After a ledger was forced, a deletion left its last writes out | fixed |
+| [B1952](B1952-a-forced-ledger-forgot-the-archive.md) | After a ledger was forced, a deletion left its last writes out | fixed in part; the rest is open |
 | [B1953](B1953-an-unheard-hosts-tenant-was-marked-deleted.md) | A tenant whose host was not heard was marked deleted | fixed |
 | [B1960](B1960-unread-heads-passed-for-none.md) | A host that could not read its heads passed for one that had seen nothing | fixed |
-| [B1961](B1961-a-loss-shown-without-a-landmark.md) | A host refused a tenant for a rewind, and the group was not forced | a limit |
+| [B1961](B1961-a-loss-shown-without-a-landmark.md) | A host refused a tenant for a rewind, and the group was not forced | fixed |
 | [B1962](B1962-a-host-with-unread-heads-withholds-the-rest.md) | A host with an unread file withholds the heads that it does have | fixed |
 | [B1963](B1963-an-unreadable-fresh-file-stops-sign-ups.md) | An unreadable `heads.new` stops a host's sign-ups | fixed |
 | [B1970](B1970-a-replacement-copies-one-part-at-a-time.md) | A replacement copies one part of a trail at a time | fixed |
@@ -742,13 +742,104 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B2500](B2500-a-flood-in-the-line-was-never-refused.md) | A flood of writes that read first was never refused | fixed |
 | [B2501](B2501-a-tenants-readers-starved-its-writes.md) | A tenant's busy readers starved its own writes | fixed |
 | [B2502](B2502-the-line-ran-writes-after-their-deadline.md) | A host that woke ran the writes in its line after their deadline | fixed |
-| [B2680](B2680-a-kept-write-was-called-void.md) | A write that a reinstatement had kept was told that it had no effect | fixed in part |
-| [B2700](B2700-an-old-landmark-refuses-tenants.md) | After two losses of the ledger, one rewound host has tenants refused | open |
+| [B2680](B2680-a-kept-write-was-called-void.md) | A write that a reinstatement had kept was told that it had no effect | fixed |
+| [B2700](B2700-an-old-landmark-refuses-tenants.md) | After two losses of the ledger, one rewound host has tenants refused | fixed |
 | [B2740](B2740-a-removal-overtakes-a-download.md) | A removal overtakes a download that outlasts its generation | fixed |
 | [B2760](B2760-a-short-list-gets-no-preview.md) | A reply of many short items gets no preview | fixed |
 | [B2780](B2780-a-rekey-hid-who-knew-a-secret.md) | After a rekey, a revocation did not list the tenants whose secrets the host knew | fixed |
 | [B2800](B2800-a-run-hid-refused-writes.md) | A run ended well although writes that it never heard of had been refused | fixed |
 | [B2801](B2801-nodes-fetch-fails-on-a-slowed-upload.md) | Node's `fetch` fails on a slowed upload that is stored | fixed |
 | [B2802](B2802-a-hung-fuse-disk-froze-its-host.md) | A hung FUSE disk froze its whole host | fixed |
-| [B2820](B2820-a-flooded-owner-drops-a-relayed-pipeline.md) | A flooded owner sends a relayed pipeline away, and its writes get `UNKNOWN` | open |
+| [B2820](B2820-a-flooded-owner-drops-a-relayed-pipeline.md) | A flooded owner sends a relayed pipeline away, and its writes get `UNKNOWN` | fixed |
 | [B2821](B2821-a-very-narrow-path-gets-tenants-fenced.md) | A path that is too narrow for bare anchors can get tenants fenced | open |
+| [B3001](B3001-forked-jobs-lose-s3-writes.md) | Forked pyarrow jobs got success for S3 writes that never happened | fixed |
+| [B3002](B3002-a-browsers-held-delete.md) | A browser's held `DELETE` removed a newer object | fixed |
+| [B3003](B3003-a-held-copy-outlived-its-entry.md) | A held copy outlived its call's entry, and undid a newer write | fixed |
+| [B3004](B3004-a-queued-write-landed-over-a-newer-one.md) | A write that had waited for its turn landed over a newer one | fixed |
+| [B3005](B3005-a-pause-silenced-a-tenant.md) | A pause of 0.25 s silenced one tenant for 20 s | fixed |
+| [B3006](B3006-parallel-bulk-loads-ran-again.md) | Forty bulk loads of redis-py each ran several times | fixed |
+| [B3007](B3007-repeated-deletion-deleted-the-next-customer.md) | A repeated deletion deleted the name's next customer | fixed |
+| [B3008](B3008-clone-copied-the-next-customer.md) | A clone copied the next customer of its source's name | fixed |
+| [B3009](B3009-recovery-gave-a-deleted-customers-data-away.md) | A fleet's recovery gave a deleted customer's data to the name's successor | fixed in part; see B3222 and B3293 |
+| [B3010](B3010-forget-erased-an-earlier-customer.md) | `archive forget` erased an earlier customer while the ledger was silent | fixed |
+| [B3011](B3011-new-ledger-made-new-keys.md) | `init --new-ledger` made new keys if `authority.toml` was missing | fixed |
+| [B3012](B3012-refused-put-passed-for-stored.md) | The archiver took a refused `PUT` for stored | fixed |
+| [B3013](B3013-archive-was-current-without-a-living-tenant.md) | An archive was current with nothing of a living tenant | fixed |
+| [B3014](B3014-verify-passed-an-old-copy.md) | `archive verify` passed an old copy while the ledger was silent | fixed |
+| [B3015](B3015-retired-archive-still-counted.md) | `status` said "has every write" by a retired archive's word | fixed |
+| [B3016](B3016-dead-archiver-stayed-current.md) | A dead archiver stayed current after its interval was shortened | fixed |
+| [B3017](B3017-repeated-recovery-dropped-a-suspension.md) | A repeated recovery dropped suspensions | fixed |
+| [B3018](B3018-second-recovery-erased-secrets.md) | A second recovery emptied the first one's file of secrets | fixed |
+| [B3019](B3019-wildcard-passed-on-an-unread-caa-record.md) | A wildcard certificate passed on a CAA record that no authority reads | fixed |
+| [B3020](B3020-timeout-made-a-job-store-half.md) | `timeout` made a job replace a good file with half its input | fixed |
+| [B3021](B3021-an-inputs-end-overtook-ctrl-c.md) | The end of a cut input overtook Ctrl-C | fixed |
+| [B3022](B3022-last-short-writes-vanished.md) | The last short writes to `--records` vanished, with status 0 | fixed |
+| [B3023](B3023-an-unread-refusal-gave-0.md) | A refused write whose reply was unread gave status 0 | fixed |
+| [B3024](B3024-a-job-passed-though-its-peer-died.md) | A job exited 0 though its peer died without its bytes | fixed |
+| [B3025](B3025-an-unread-greeting-cost-a-jobs-bytes.md) | A job exited 0 though an unread greeting had cost its bytes | fixed |
+| [B3026](B3026-a-stopped-job-worked-on.md) | A stopped job gave 75, and its work went on | fixed |
+| [B3027](B3027-fallocate-missed-forgotten-holes.md) | `fallocate` succeeded without its room in a file with over 16 holes | fixed |
+| [B3028](B3028-a-time-went-back-after-a-kill.md) | A file's time went back after a killed `fallocate` | fixed in part |
+| [B3029](B3029-an-old-owner-outran-the-forcing.md) | An old owner was answered before the forcing | fixed |
+| [B3030](B3030-a-host-told-only-the-groups-that-it-attended.md) | A host told only the groups that it attended | fixed |
+| [B3031](B3031-an-empty-host-ended-the-roll-call.md) | An empty host ended the roll call | fixed |
+| [B3032](B3032-a-command-took-an-old-fence-for-its-own.md) | A command took an old fence for its own | fixed |
+| [B3033](B3033-a-peers-landmark-hid-a-forcing.md) | A peer's landmark hid a forcing | fixed |
+| [B3034](B3034-revoking-a-dead-holder-freed-no-tenant.md) | Revoking a dead holder freed no tenant | fixed |
+| [B3035](B3035-an-idle-host-forgot-how-far-the-ledger-had-got.md) | An idle host forgot how far the ledger had got | fixed |
+| [B3036](B3036-a-mended-host-forgot-that-the-ledger-went-back.md) | A host whose disk was mended forgot that the ledger had gone back | fixed |
+| [B3037](B3037-a-clones-only-copy-was-removed-beside-unread-heads.md) | A clone's only copy was removed beside unread heads | fixed |
+| [B3038](B3038-an-unwritten-void-counted-as-synced.md) | A void that was never written counted as synced | fixed |
+| [B3039](B3039-a-lost-fleets-heads-counted-in-its-successor.md) | A lost fleet's heads counted in its successor | fixed, but for a hostile host of a fleet that was rebuilt under 0.9.0 |
+| [B3040](B3040-a-lost-tombstone-was-not-put-back.md) | A lost tombstone was not put back | fixed |
+| [B3041](B3041-one-holder-revived-a-failed-write.md) | One holder revived a failed write, though both others answered | fixed |
+| [B3042](B3042-waived-hosts-record-of-a-failed-write-was-ignored.md) | Waiving the two hosts that had recorded a failure revived the write | fixed |
+| [B3043](B3043-reinstate-saw-a-fork-in-commits-that-it-had-kept.md) | `reinstate` saw a fork in commits that it had kept | fixed in part; the rest is open |
+| [B3044](B3044-bills-vanished-with-the-ledger.md) | Bills vanished with the ledger | fixed |
+| [B3050](B3050-stalled-subscribers-stopped-messages.md) | Stalled subscribers stopped a tenant's messages for a minute | fixed |
+| [B3056](B3056-a-mirror-with-a-slow-disk-passed-its-memory-cap.md) | A mirror with a slow disk passed its memory cap | fixed |
+| [B3057](B3057-two-writers-stopped-every-overwrite.md) | Two volumes that reached the quota together stopped every overwrite | fixed |
+| [B3058](B3058-postgresql-could-not-restart-at-the-quota.md) | PostgreSQL could not start again at the quota | fixed |
+| [B3059](B3059-a-delete-waits-on-a-full-disk.md) | On a full disk, a `DELETE` waited for minutes | fixed |
+| [B3061](B3061-overwrites-side-by-side-got-enospc.md) | Overwrites side by side got `ENOSPC` at the quota | fixed |
+| [B3062](B3062-an-upload-was-refused-for-dead-keys.md) | An upload was refused for the quota of dead keys | fixed |
+| [B3063](B3063-a-full-cache-never-got-oom.md) | A full cache got `TRYAGAIN` for ever, in place of `OOM` | fixed |
+| [B3064](B3064-a-deletion-cuts-a-download.md) | A deletion in a new generation cut a download | fixed |
+| [B3065](B3065-a-job-with-no-input-died-with-exec.md) | A job with no input died with `keelbox exec` | fixed |
+| [B3066](B3066-restart-killed-a-job-that-had-outlived-exec.md) | `restart` killed a job that had outlived its `exec` | fixed |
+| [B3067](B3067-flushed-scripts-kept-their-room.md) | Flushed scripts kept a connection's room | fixed |
+| [B3068](B3068-status-called-a-distant-ledger-down.md) | `status` called a distant ledger down | fixed |
+| [B3069](B3069-restore-took-a-drained-host.md) | `restore --on` took a drained host | fixed |
+| [B3100](B3100-a-paused-reload-left-two-hosts.md) | A paused reload left two processes on one host's ports | fixed |
+| [B3110](B3110-a-killed-sandboxs-half-answer-ended-in-order.md) | Half an answer ended in order when the sandbox was killed from outside | fixed |
+| [B3120](B3120-connect-closed-amid-a-slow-reply.md) | `keelbox connect` closed amid a slow reply, and a write ran twice | fixed |
+| [B3121](B3121-a-unix-call-that-reached-nobody-gave-0.md) | A call through a Unix socket that reached nobody gave status 0 | fixed |
+| [B3122](B3122-connect-is-shut-out-by-its-own-connections.md) | At its limit on connections, one hung relay shuts `keelbox connect` out | open |
+| [B3123](B3123-connect-said-suspended-after-resume.md) | `keelbox connect` said `SUSPENDED` after `tenant resume` | fixed |
+| [B3124](B3124-parallel-pipelines-silenced-connect.md) | Parallel pipelines silenced `keelbox connect`, and redis-py wrote twice | fixed |
+| [B3125](B3125-a-bulk-load-got-unknown-at-a-failover.md) | A long pipeline of small writes got thousands of `UNKNOWN` at a failover | fixed |
+| [B3140](B3140-reload-called-a-good-backup-damaged.md) | A reload made a recovery call its good source damaged | fixed |
+| [B3141](B3141-revoke-left-secrets-out.md) | `host revoke` left out tenants whose secrets the host had seen | fixed in part; the rest is open |
+| [B3142](B3142-a-long-restore-outlasted-its-loan.md) | A long restore outlasted the loan of its key | fixed |
+| [B3143](B3143-can-stop-zone-left-out-replicas.md) | `can-stop --zone` said yes without judging the zone's replicas | fixed in part; the rest is open |
+| [B3144](B3144-revoke-did-not-rekey-an-older-tenant.md) | `host revoke` did not rekey a tenant from before the keys for holders | fixed |
+| [B3145](B3145-megabits-were-read-as-megabytes.md) | `--traffic 100Mb/s` set 100 megabytes a second | fixed |
+| [B3200](B3200-a-queued-pop-took-an-element-for-nobody.md) | A blocking pop that had waited for its turn took an element for a client that had left | fixed |
+| [B3220](B3220-whole-rounds-claimed-too-much.md) | `whole_seconds` claimed too much after a large copy | fixed |
+| [B3221](B3221-clone-failed-when-its-host-was-drained.md) | A clone or a recovery failed if the host that it had chosen was drained | fixed |
+| [B3222](B3222-skipped-archive-keeps-a-deleted-tenant-alive.md) | An archive that a deletion has skipped takes its tenant for living | open |
+| [B3240](B3240-a-serving-job-passed-undelivered.md) | A job that served a published port exited 0 undelivered | fixed |
+| [B3241](B3241-restart-passed-an-ipv6-listener.md) | `restart` passed a listener that took only IPv6 | fixed |
+| [B3242](B3242-dead-keys-refused-a-volumes-write.md) | Dead keys refused a write to a volume | fixed |
+| [B3280](B3280-a-held-attempt-passed-for-a-new-call.md) | A held attempt of the JavaScript SDK passed for a new call, and undid a newer write | fixed |
+| [B3281](B3281-a-reload-damaged-heads.md) | A reload left `heads` damaged on a sound disk | fixed |
+| [B3290](B3290-the-wait-misses-a-host-that-joined-since.md) | The wait for hosts misses one that joined after the copy | open |
+| [B3291](B3291-a-reused-name-hides-a-lost-tombstone.md) | After a rewind, a repeated deletion deletes a name's next customer | open |
+| [B3292](B3292-a-host-that-misses-the-leader-is-not-heard.md) | A host that reaches two replicas, but not the leader, is not heard | open |
+| [B3293](B3293-timers-round-leaves-a-deletion-unnoted.md) | A deletion that a timer's round lets through is not noted | open |
+| [B3294](B3294-guard-trusts-a-stale-date-in-an-id.md) | After an outage of a day, a deletion by name is not guarded | open |
+| [B3300](B3300-a-slow-consumer-stored-half.md) | After a hang-up, a slow consumer stored half its input | fixed |
+| [B3301](B3301-a-whole-input-was-taken-for-cut.md) | An input that had ended before the signal was taken for cut | fixed |
+| [B3302](B3302-idle-volumes-refuse-a-write-that-fits.md) | Beside idle volumes, one large write is refused though it fits | open |
+| [B3303](B3303-lock-files-bought-room.md) | Lock files bought room past the quota | fixed |
+| [B3304](B3304-a-half-close-hides-a-refusal.md) | A half-close hides a refused write to `--records` | open |
