@@ -33,7 +33,7 @@ So every wait now notes the share of its limit that it has used, and a run ends 
 | A drain says that no host has room | A host looks at its free space once a second. A drain that came sooner was given room by the old figure, and succeeded | The test already waited for the new figure, but took a failed scrape for 0 bytes. Now it does not | Without the wait, and with the disk filled just after a look, 2 of 6 failed. Otherwise 30 of 30 passed, with the wait or without. The first failure's text was not at hand, so the match is inferred |
 | A paused ledger makes no write apply twice | A witness ignores what waits on a closed link, so no write need take effect, and then no count can show a repeat | A second case holds back only the ledger's answers, and demands an `UNKNOWN` write that took effect once | 10 of 10 |
 | SQLite, git and PostgreSQL under kills | Their programs drew unseeded numbers | They take seeds from the test's | 10 of 10 each. Where a kill lands still varies |
-| Copies of large hashes | Each `COPY` races a request's 4 s | 320,000 fields under a cap of 400 MiB, for 480,000 under 512 | See below |
+| Copies of large hashes | Each `COPY` races a request's 4 s | None stands | See below |
 
 ### The copies
 
@@ -46,10 +46,10 @@ About 40% of a copy is the hash map of its writes, and the profile shows nothing
 | 400 MiB | 320,000 | 287 MiB | 72% | 7 | 12 s | 195 |
 | 400 MiB | 240,000 | 222 MiB | 56% | 3 | 3 s | 173 |
 
-Each row is one run. The third has no race, but presses less on the cap, so the second was chosen. No host takes a cap under 400 MiB with this cache.
+Each row is one run. The third has no race, but presses less on the cap, so the second was tried. No host takes a cap under 400 MiB with this cache.
 The bug that the test is for added about 230 MiB at 480,000 fields. Two thirds of that would put the new peak near 440, a tenth over the cap, as it was before. That is arithmetic: the bug was not put back.
 
-**The race is smaller, and not gone.** The test passed ten times at a load of 100 to 195, but one of those runs used 42 of its 60 s.
+**It was undone,** since a second reader found it looser, and its race was smaller but not gone. It passed ten times at a load of 100 to 195, but one of those runs used 42 of its 60 s.
 Taking the repeats in turn would end it, but then no two copies need be in memory at once.
 
 ## Tests that fail on a starved machine

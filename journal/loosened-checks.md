@@ -174,3 +174,38 @@ These changed with the fixes of 0.9.0, and had no second reader or no decision.
 | B1044 | Turned round by B1808, which follows Valkey 9.2. It also checks that nothing was deleted |
 | S3's forms and transfers | Nothing lost. URLs in version 2 are refused, and another test demands that. Forms keep both versions |
 | The fuzzer's example | Nothing lost. It was a URL in version 2 |
+
+## The fixes of 0.10.0
+
+A model that wrote none of these changes read them and ran nothing, and "not listed" marks what their authors did not report.
+
+| Test | Change | Second reader |
+|---|---|---|
+| An archive of level 8 is registered | Deleted, since it needs a fleet at level 8 | **Lost.** The carry-over in `archive/src/book.rs` still runs, and the docs describe it. Nothing checks that it notices an archive that was put back |
+| A frozen disk that only reads meet (B220) | Its wait for rest leaves out `heads` | **Lost.** An idle host now saves that file every 2 s, so a write meets the freeze. The test no longer isolates B220's probe, and no other test names B220 |
+| An archiver that never opened its archive leaves no lag (B1645) | Deleted, as of level 8 | **Half lost.** Its second half ran after the upgrade: a mistyped `archive run` must leave no lag. B1645's other test checks only that a deletion waits |
+| Copies of large hashes stay within the cap | 320,000 fields under 400 MiB, where it had 480,000 under 512 | **Looser, and no new rule requires it.** The workload was cut to fit a request's 4 s. The cap is tighter, but nobody has shown that the old bug still fails it |
+| B1961's lost tenant | It demands the forcing, where it asserted the limit | Stricter on that. **One check is lost, and not listed:** it no longer waits for the refusal of `early`, whose commits show the loss |
+| The promise about a failed write that takes effect | It needed every host with the record to lose it. Now one holder may lose or hide it, if no other that answers has it | **A wider limit, and not listed.** B3041 and B3042 were fixed and have tests. What is left is a holder without the record while the others are silent |
+| The other promises | Two limits are gone. Landmarks are synced every 2 s. A group that has started waits up to 3 s for its hosts | Stricter, but for that wait. B3290 is named as an open fault in it. Not listed |
+| An idle host's traffic | Six more groups may add under half. Before, they and the added hosts shared 5% | Looser, and required: a host must link to every group. The 5% for hosts stays |
+| A restart under load | It counts attended groups, where it counted dials | Looser on dials, and required by the same rule. They are capped at one for each group and one for the witness |
+| A full disk takes deletions | The missing key is deleted without an id | Looser, and required: every call that succeeds is remembered (B3002). A stock client can now get 503 there, which the docs say |
+| An id that is used again | It sends boto3's agent and attempt numbers | As strict. Only known libraries' ids count now (B3001) |
+| The unit tests of S3's entries | They go through the whole call. The full list is filled directly | As strict. The old bytes are still checked. Not listed |
+| Level 8's spares, B1285, two deletions (one is B936's), the single lane, and a memo's landmarks | Deleted | Fair. Their paths are gone. Other tests cover bare spares, B936 and another ledger's memo |
+| No later machine counts without a warrant | It no longer sees a link close as the level rises | Fair. No such link can open now. It took over two checks of a deleted test |
+| The ledger's own tests | The owner gives landmarks, and forgets them where a rewind must go unnoticed. The witness is greeted, with a wait of 20 ms | Same assertions. Required by the wait for hosts and by the greeting |
+| Rotations on two branches | The stranger stops before the copy | Same assertions. Required: an idle host now saves its landmark (B3035) |
+| A tombstone's advice (B197) | Its signer is down and waived. The fleet starts with no tenant, and the other hosts are not restarted | Same assertions. Required by B3040. The last two changes were not listed |
+| A forged head | `reinstate` must first wait for that host | Stricter |
+| A stalled pipeline (B1011) | Four cases, where it had one | Stricter for the old case. A load keeps the old limit |
+| The model of noticing | Five more budgets, five more flaws and one more property | Stricter. The old budgets stay. Not listed |
+| The independent check | It excuses no refusal after an old disk (B2700) | Stricter. Its authors did not run it |
+| A drain with no room, and a paused ledger | A failed scrape does not count. A new case demands an `UNKNOWN` write that took effect | Stricter. That restores the check that 0.9.0 had loosened |
+| SQLite, Git and PostgreSQL | Their programs are seeded | As strict. The seed still varies from run to run |
+| Reused names, recoveries into the same ledger, and the API's bodies | They give `--id` or `--same-ledger`. A missing body is checked as `{}` | Same assertions. Required by the new options |
+| The register's exhaustive test, the files of heads, and shared helpers | They follow the product's new steps and names | As strict |
+| The fuzzers, the golden heads, certificates, zones, the mock DNS server and the notes of thin margins | New fields, cases and calls | As strict or stricter. Not listed |
+
+After that reading, the copies of large hashes got their old workload back, and B1961's test its wait for the refusal. The checks of the archive's book, of B220 and of B1645 are still lost.

@@ -33,7 +33,7 @@ report() {
     local job
     for job in $(jobs -p); do kill -- "-$job" 2>/dev/null || true; done
     printf '\n%s\n%11d s  in all\n' "$(cat "$phases/times")" $SECONDS
-    [[ ! -s $phases/margins ]] || sort -u -k 3,3nr -k 4 "$phases/margins"
+    [[ ! -s $phases/margins ]] || sort -k 3 -n -r "$phases/margins"
     rm -r "$phases"
 }
 trap report EXIT

@@ -811,7 +811,6 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B3068](B3068-status-called-a-distant-ledger-down.md) | `status` called a distant ledger down | fixed |
 | [B3069](B3069-restore-took-a-drained-host.md) | `restore --on` took a drained host | fixed |
 | [B3100](B3100-a-paused-reload-left-two-hosts.md) | A paused reload left two processes on one host's ports | fixed |
-| [B3110](B3110-a-killed-sandboxs-half-answer-ended-in-order.md) | Half an answer ended in order when the sandbox was killed from outside | fixed |
 | [B3120](B3120-connect-closed-amid-a-slow-reply.md) | `keelbox connect` closed amid a slow reply, and a write ran twice | fixed |
 | [B3121](B3121-a-unix-call-that-reached-nobody-gave-0.md) | A call through a Unix socket that reached nobody gave status 0 | fixed |
 | [B3122](B3122-connect-is-shut-out-by-its-own-connections.md) | At its limit on connections, one hung relay shuts `keelbox connect` out | open |
@@ -831,6 +830,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B3240](B3240-a-serving-job-passed-undelivered.md) | A job that served a published port exited 0 undelivered | fixed |
 | [B3241](B3241-restart-passed-an-ipv6-listener.md) | `restart` passed a listener that took only IPv6 | fixed |
 | [B3242](B3242-dead-keys-refused-a-volumes-write.md) | Dead keys refused a write to a volume | fixed |
+| [B3260](B3260-a-killed-sandboxs-half-answer-ended-in-order.md) | A killed sandbox's half answer could end in order | fixed |
 | [B3280](B3280-a-held-attempt-passed-for-a-new-call.md) | A held attempt of the JavaScript SDK passed for a new call, and undid a newer write | fixed |
 | [B3281](B3281-a-reload-damaged-heads.md) | A reload left `heads` damaged on a sound disk | fixed |
 | [B3290](B3290-the-wait-misses-a-host-that-joined-since.md) | The wait for hosts misses one that joined after the copy | open |

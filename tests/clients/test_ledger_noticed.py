@@ -195,6 +195,7 @@ def test_a_loss_that_only_commits_show_forces_the_group(labs: Labs) -> None:
     eventually("the group is forced", lambda: lab.status()["unheard_hosts"] == ["host-0"])
     assert "host-0 may keep a tenant" in str(lab.ask(via(late, "host-1"), "GET", "k"))
     lab.start("host-0")
+    await_refusal(lab, early)
     await_refusal(lab, late)
     reinstate(lab)
     assert [lab.insist(it, "GET", "k") for it in (early, late)] == [b"new"] * 2

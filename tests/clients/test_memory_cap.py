@@ -22,16 +22,11 @@ KEYS = [f"big{number}" for number in range(60)]
 
 
 @pytest.fixture
-def cap_mib() -> int:
-    return CAP_MIB
-
-
-@pytest.fixture
-def small_host(tmp_path: Path, cap_mib: int) -> Iterator[Fleet]:
+def small_host(tmp_path: Path) -> Iterator[Fleet]:
     with running(tmp_path, "--hosts=1", "--tenants=5") as fleet:
         host = fleet.hosts["host-0"]
         host["pid"].kill()
-        command = [*host["argv"], f"--memory={cap_mib}MiB", "--cache=16MiB"]
+        command = [*host["argv"], f"--memory={CAP_MIB}MiB", "--cache=16MiB"]
         with subprocess.Popen(command) as restarted:
             try:
                 host["pid"] = Pid(restarted.pid)
@@ -100,10 +95,8 @@ def test_a_costly_pattern_is_refused_or_cut_into_pages(fleet: Fleet, tenant: Ten
     assert [key.decode() for key in fleet.redis(tenant).scan_iter(pattern, count=100)] == keys
 
 
-@pytest.mark.parametrize("cap_mib", [400])
-def test_copies_of_large_hashes_stay_within_the_cap(small_host: Fleet, cap_mib: int) -> None:
-    """A copy must end within a request's 4 s. Under the least cap that a host takes, it can be smallest."""
-    fleet, fields = small_host, 320_000
+def test_copies_of_large_hashes_stay_within_the_cap(small_host: Fleet) -> None:
+    fleet, fields = small_host, 480_000
     clients = [Raw.logged_in(fleet, tenant) for tenant in fleet.tenants[:3]]
     for first in range(0, fields, 20_000):
         request = encode("HSET", "hash", *(word for n in range(first, first + 20_000) for word in (n, "v")))
@@ -118,5 +111,5 @@ def test_copies_of_large_hashes_stay_within_the_cap(small_host: Fleet, cap_mib: 
 
     with ThreadPoolExecutor() as pool:
         list(pool.map(copy, clients))
-    assert peak_mib(fleet) < cap_mib
+    assert peak_mib(fleet) < CAP_MIB
     assert states(fleet) == before
