@@ -811,6 +811,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B3068](B3068-status-called-a-distant-ledger-down.md) | `status` called a distant ledger down | fixed |
 | [B3069](B3069-restore-took-a-drained-host.md) | `restore --on` took a drained host | fixed |
 | [B3100](B3100-a-paused-reload-left-two-hosts.md) | A paused reload left two processes on one host's ports | fixed |
+| [B3111](B3111-a-quotas-pauses-passed-for-a-slow-disk.md) | The pauses of a processor quota passed for a slow disk | fixed |
 | [B3120](B3120-connect-closed-amid-a-slow-reply.md) | `keelbox connect` closed amid a slow reply, and a write ran twice | fixed |
 | [B3121](B3121-a-unix-call-that-reached-nobody-gave-0.md) | A call through a Unix socket that reached nobody gave status 0 | fixed |
 | [B3122](B3122-connect-is-shut-out-by-its-own-connections.md) | At its limit on connections, one hung relay shuts `keelbox connect` out | open |

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 /// A heartbeat's timer would not do. Linux renews a quota every 100 ms too, so that falls due just when the process can run.
-const PAUSE: Duration = Duration::from_millis(40);
+pub(crate) const PAUSE: Duration = Duration::from_millis(40);
 
 pub(crate) struct Probe {
     longest: Arc<Mutex<Duration>>,

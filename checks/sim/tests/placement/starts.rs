@@ -101,7 +101,7 @@ fn a_host_on_an_old_or_empty_disk_gets_every_tenant_back_and_serves_one_that_is_
     assert!(run.report.passed(), "{}", run.report);
 }
 
-/// With no mirror, only the host's own reading can find them.
+/// With no mirror, only the host's own reading can find them. Each group tells it that it has tenants there.
 #[test]
 fn tenants_that_an_old_disk_lacks_are_refused_when_asked_for_and_reported_when_not() {
     let mut fleet = start(1, 1, 0);
@@ -113,8 +113,7 @@ fn tenants_that_an_old_disk_lacks_are_refused_when_asked_for_and_reported_when_n
         fleet.wait(count).flatten().unwrap()
     };
     assert!(matches!(fleet.ask(host, 4, Request::Get(0)), Err(Error::Refused(_))));
-    assert!(reported(&mut fleet) < 5);
-    assert!(until(&mut fleet, |fleet| reported(fleet) == 5) < 40 * SECOND);
+    assert!(until(&mut fleet, |fleet| reported(fleet) == 5) < SECOND);
 }
 
 /// The newcomer reaches the ledger before the host that has waited for it does.

@@ -26,7 +26,12 @@ impl Planner {
         // Standbys hold other tenants, and may be idle while this host's cell is busy.
         let fellows = view.statuses().filter(|(host, _)| !view.hosts.standbys().contains(host));
         let fellows = Vec::from_iter(fellows.map(|(_, status)| status.clone()));
-        view.health.disk.note(lag, lateness, fellows.iter().map(|status| status.disk_lag).collect());
+        view.health.disk.note(
+            lag,
+            lateness,
+            processor_wait,
+            fellows.iter().map(|status| status.disk_lag).collect(),
+        );
         let cell = view.hosts.mirrors().iter().filter_map(|host| view.strain_of(host)).collect();
         view.health.starvation.note(processor_wait, cell);
 

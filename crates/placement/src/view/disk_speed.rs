@@ -11,6 +11,7 @@ use std::{collections::VecDeque, time::Duration};
 use keelbox_region::Lag;
 
 use super::liveness::HEARTBEAT;
+use crate::probe;
 
 /// The samples that are judged together, one a heartbeat.
 pub(super) const SAMPLES: usize = 20;
@@ -29,8 +30,9 @@ pub(crate) struct DiskSpeed {
 }
 
 impl DiskSpeed {
-    /// Takes a sample, and the [usual lags](Self::usual_lag) of the neighbours that are heard.
-    pub fn note(&mut self, lag: Lag, lateness: Duration, mut neighbours: Vec<Duration>) {
+    /// Takes a sample, the longest `wait` for a processor since the last, and the [usual lags](Self::usual_lag) of the
+    /// neighbours that are heard.
+    pub fn note(&mut self, lag: Lag, lateness: Duration, wait: Duration, mut neighbours: Vec<Duration>) {
         let is_new = lag.measured_at > self.samples.back().and_then(|(last, _)| last.measured_at);
         push(&mut self.samples, (lag, lateness));
         if self.samples.len() < SAMPLES {
@@ -42,7 +44,9 @@ impl DiskSpeed {
         let limit = HARMLESS_LAG.max(quartile(neighbours, 2).max(self.usual_lateness()) * SLOW_FACTOR);
         if is_new && can_compare {
             // A pause of the process holds up the append and the sample alike, less what was left of the heartbeat.
-            let pause = if lateness > HARMLESS_LAG { lateness + HEARTBEAT } else { Duration::ZERO };
+            // One that comes with each heartbeat, as a quota's does, may make only the probe late.
+            let pause = |late, period| if late > HARMLESS_LAG { late + period } else { Duration::ZERO };
+            let pause = pause(lateness, HEARTBEAT).max(pause(wait, probe::PAUSE));
             push(&mut self.findings, lag.unexplained > limit + pause);
         }
         let is_proven = self.findings.iter().filter(|&&was_slow| was_slow).count() >= SAMPLES * 3 / 4;
@@ -104,7 +108,7 @@ mod tests {
             for _ in 0..count {
                 self.1 += HEARTBEAT;
                 let lag = Lag { whole: lag, unexplained: lag, measured_at: Some(self.1) };
-                self.0.note(lag, lateness, vec![neighbour + Duration::from_nanos(1); 2]);
+                self.0.note(lag, lateness, lateness, vec![neighbour + Duration::from_nanos(1); 2]);
             }
             self
         }
@@ -112,13 +116,32 @@ mod tests {
         /// The log repeats its last append, beside quick neighbours.
         fn rests(mut self) -> Self {
             let (lag, _) = self.0.samples[SAMPLES - 1];
-            (0..SAMPLES).for_each(|_| self.0.note(lag, Duration::ZERO, vec![Duration::from_millis(1); 2]));
+            (0..SAMPLES).for_each(|_| {
+                self.0.note(lag, Duration::ZERO, Duration::ZERO, vec![Duration::from_millis(1); 2])
+            });
             self
         }
     }
 
     fn is_slow(samples: usize, lag_ms: u64, lateness_ms: u64, neighbour_ms: u64) -> bool {
         Watched::new().appends(samples, lag_ms, lateness_ms, neighbour_ms).0.is_slow()
+    }
+
+    /// B3111.
+    #[test]
+    fn a_pause_that_falls_between_each_two_heartbeats_is_not_the_disks() {
+        let is_slow = |lag_ms, wait_ms| {
+            let Watched(mut disk, mut now) = Watched::new();
+            let [lag, wait, neighbour] = [lag_ms, wait_ms, 2].map(Duration::from_millis);
+            for _ in 0..2 * SAMPLES {
+                now += HEARTBEAT;
+                let lag = Lag { whole: lag, unexplained: lag, measured_at: Some(now) };
+                disk.note(lag, Duration::ZERO, wait, vec![neighbour; 2]);
+            }
+            disk.is_slow()
+        };
+        assert!(!is_slow(79, 40));
+        assert!(is_slow(79, 1) && is_slow(200, 40));
     }
 
     #[test]
@@ -143,7 +166,7 @@ mod tests {
         let (Watched(mut disk, now), took) = (Watched::new(), Duration::from_millis(500));
         for beat in 1..100 {
             let lag = Lag { whole: took, unexplained: took, measured_at: Some(now + HEARTBEAT * beat) };
-            disk.note(lag, Duration::ZERO, vec![DiskSpeed::default().usual_lag(); 2]);
+            disk.note(lag, Duration::ZERO, Duration::ZERO, vec![DiskSpeed::default().usual_lag(); 2]);
         }
         assert!(!disk.is_slow());
     }
