@@ -25,6 +25,14 @@ So every wait now notes the share of its limit that it has used, and a run ends 
 | Two tests of the ledger's lanes, and one of the archive's register | They had cases for level 8 |
 | A write that is larger than the free space, on ext4 | See below |
 
+The runs after that failed three more.
+
+| Test | Cause |
+|---|---|
+| Hosts that run for a quarter of each heartbeat | The product's: [B3111](bugs/B3111-a-quotas-pauses-passed-for-a-slow-disk.md) |
+| Tenants that an old disk lacks | It demanded that some were found late, which is no longer so |
+| A refusal ends the program | It gave a killed host 0.2 s to let go of its ports. The next host left an empty disk folder, as only one does whose port is in use. Its output was not kept, so that is inferred. This test, and one of expiry, now wait until the process has ended |
+
 ## Tests that were mended
 
 | Test | Cause | Change | Evidence |

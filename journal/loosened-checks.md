@@ -212,3 +212,4 @@ After that reading, the copies of large hashes got their old workload back, and 
 
 One more changed after that. `tenants_that_an_old_disk_lacks_are_refused_when_asked_for_and_reported_when_not` demanded that some tenants were still unfound just after the first refusal, and that all were found within 40 s.
 A host now links to every group at its start, and each says whether it has tenants there. So all five were found in 13 ms, in a race with that refusal. The test now demands all within 1 s.
+A second reader found the old assertion wrong, and two checks lost with it: that a request finds a tenant which no sweep has, and that the timed sweep finds one.

@@ -128,7 +128,7 @@ def test_a_crash_neither_shortens_a_lifetime_nor_stretches_it(tmp_path: Path) ->
         writes = [("SET", "short", 1, "PX", 1500), ("SET", "long", 1, "EX", 1000)]
         assert Raw.logged_in(fleet, tenant).pipeline(*writes) == [OK, OK]
         acknowledged = time.time()
-        host["pid"].send_signal(signal.SIGKILL)
+        host["pid"].kill()
         time.sleep(2)
         with subprocess.Popen(host["argv"], stderr=subprocess.DEVNULL) as restarted:
             try:

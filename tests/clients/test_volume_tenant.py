@@ -134,8 +134,7 @@ def test_a_refusal_ends_the_program(tmp_path: Path) -> None:
         runner, [host] = Runner(fleet, fleet.tenants[0]), fleet.hosts.values()
         with runner.start(shell("echo kept > f; echo ready; exec sleep 600")) as program:
             assert read_line(program.stdout) == "ready\n"
-            host["pid"].send_signal(signal.SIGKILL)
-            time.sleep(0.2)
+            host["pid"].kill()
             shutil.rmtree(host["disk"])
             with subprocess.Popen(host["argv"], stderr=subprocess.DEVNULL) as emptied:
                 try:
