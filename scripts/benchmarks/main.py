@@ -25,6 +25,7 @@ import machines
 import million
 import network
 import operations
+import packets
 import real_disks
 import records
 import rolling
@@ -62,6 +63,7 @@ CASES: dict[str, Case] = {
     "relayed-transfers": relayed_transfers,
     **floods.CASES,
     **network.CASES,
+    **packets.CASES,
     **ledger.CASES,
     **large.CASES,
     **full_cell.CASES,

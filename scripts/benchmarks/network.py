@@ -105,12 +105,16 @@ def run_inside(name: str, keelbox: str, generator: str, seconds: str, folder: st
         return measure(fleet, area, trial, generator, min(int(seconds), trial.most_seconds))
 
 
-def run(name: str, options: Options) -> Figures:
-    """Every process of a trial ends with the first of its namespace."""
+def in_namespaces(script: str, name: str, options: Options) -> Figures:
+    """Has `script` run a case. Every process of it ends with the first of its namespace."""
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
         unshare = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc", *PRIVATE]
         words = [name, options.keelbox, options.generator, str(options.seconds), folder]
-        figures = json.loads(subprocess.check_output([*unshare, sys.executable, "-B", __file__, *words]))
+        return dict(json.loads(subprocess.check_output([*unshare, sys.executable, "-B", script, *words])))
+
+
+def run(name: str, options: Options) -> Figures:
+    figures = in_namespaces(__file__, name, options)
     print(", ".join(f"{name} {value:.1f}" for name, value in figures.items()), flush=True)
     # Neither more nor less of these is better.
     return {name: value for name, value in figures.items() if not name.endswith(("%", "Mbit"))}

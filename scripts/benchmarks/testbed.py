@@ -168,7 +168,8 @@ class Fleet:
     def machines(self) -> list[Machine]:
         return list(dict.fromkeys(node.machine for node in self.nodes))
 
-    def create(self) -> None:
+    def create(self, tenants_each: int = TENANTS_PER_HOST, threads: int = 8) -> None:
+        """A machine's hosts share its `threads`."""
         lines = [f"ledger_group_size = {len(self.replicas)}"]
         for node in self.nodes:
             ports = ", ".join(f"{name} = {port}" for name, port in node.ports.items())
@@ -189,14 +190,14 @@ class Fleet:
         via = " ".join(f"--via {it.name}={it.machine.address}:{DELAY_PORT}" for it in self.delays)
         for host in self.hosts:
             sharing = sum(it.machine == host.machine for it in self.hosts)
-            host.flags = f"--threads {max(1, 8 // sharing)} {via}"
+            host.flags = f"--threads {max(1, threads // sharing)} {via}"
         self.start(*self.delays, *self.nodes)
         deadline = time.monotonic() + 60
         while sum(host["reachable"] for host in self.status()["hosts"]) < len(self.hosts):
             if time.monotonic() > deadline:
                 sys.exit("the fleet did not start; --logs keeps what its nodes said")
             time.sleep(0.1)
-        count = TENANTS_PER_HOST * len(self.hosts)
+        count = tenants_each * len(self.hosts)
         self.admin("tenant", "create-many", str(count), "--out", str(self.folder / "load" / "cluster.json"))
 
     def destroy(self) -> None:
