@@ -5,6 +5,7 @@ when a second load shows whether the waits have come back. It needs root, `ip`, 
 """
 
 import json
+import re
 import ssl
 import subprocess
 import sys
@@ -19,6 +20,7 @@ from local_fleet import WARMUP_SECONDS, Case, Figures, Json, Load, Options, metr
 from testbed import PRIVATE, Fleet
 from wide_area import Conditions, WideArea, wide_area
 
+COUNTER = re.compile(r"_(total|count)\b")
 CONNECTING_SECONDS = 2
 # The waits must be as on a clean path so long after a fault, and are then measured for so long.
 RECOVERY_SECONDS, AFTERWARDS_SECONDS = 2, 4
@@ -60,7 +62,7 @@ def counters(fleet: Fleet) -> Counter[str]:
     tls, total = ssl.create_default_context(cafile=fleet.folder / "keys" / "ca.pem"), Counter[str]()
     for host in fleet.hosts:
         own = metrics(f"{host.machine.address}:{host.ports['metrics']}", tls)
-        total.update({name: int(value) for name, value in own.items() if name.endswith(("_total", "_count"))})
+        total.update({name: int(value) for name, value in own.items() if COUNTER.search(name)})
     return total
 
 
@@ -81,6 +83,8 @@ def measure(fleet: Fleet, area: WideArea, trial: Trial, generator: str, seconds:
     mbits = [sent[it.address] * 8e-6 / seconds / len(area.hosts) for it in area.replicas]
     print("each second's p99:", *(f"{it['p99_ms']:.0f}" for it in each_second), file=sys.stderr)
     print("Mbit/s from a host to each replica:", *(f"{it:.1f}" for it in mbits), file=sys.stderr)
+    bare = {name.split('"')[1]: count for name, count in spent.items() if name.startswith("bare_")}
+    print(f"of {spent['commit_bytes_count']} commits, bare for:", bare, file=sys.stderr)
     return {
         "p50 ms": report["writes"]["p50_ms"],
         "p99 ms": report["writes"]["p99_ms"],

@@ -4,9 +4,11 @@ use std::time::{Duration, Instant};
 
 use keelbox_chain::TenantName;
 use keelbox_commit::Released;
+use keelbox_ledger_client::Bare;
 use prometheus_client::{
     metrics::{
         counter::Counter,
+        family::Family,
         gauge::Gauge,
         histogram::{Histogram, exponential_buckets},
     },
@@ -34,6 +36,7 @@ pub(crate) struct Metrics {
     pub riding_commits: Counter,
     pub committers: Gauge,
     pub committer_moves: Counter,
+    bare_commits: Family<[(&'static str, &'static str); 1], Counter>,
     stages: [Histogram; 3],
     commit_bytes: Histogram,
     commit_writes: Histogram,
@@ -48,6 +51,7 @@ impl Metrics {
             riding_commits: Counter::default(),
             committers: Gauge::default(),
             committer_moves: Counter::default(),
+            bare_commits: Family::default(),
             stages: STAGES.map(|_| Histogram::new(exponential_buckets(0.000_125, 2.0, 16))),
             commit_bytes: Histogram::new(exponential_buckets(256.0, 4.0, 10)),
             commit_writes: Histogram::new(exponential_buckets(1.0, 2.0, 14)),
@@ -61,6 +65,7 @@ impl Metrics {
             "Commits that went with their anchors",
             metrics.riding_commits.clone(),
         );
+        registry.register("bare_commits", "Commits that were not let ride", metrics.bare_commits.clone());
         registry.register("committers", "The committers that the load calls for", metrics.committers.clone());
         let help = "Times that a tenant has gone from one committer to another";
         registry.register("committer_moves", help, metrics.committer_moves.clone());
@@ -74,6 +79,10 @@ impl Metrics {
 
     pub fn sealed(&self, bytes: u64) {
         self.commit_bytes.observe(bytes as f64);
+    }
+
+    pub fn went_bare(&self, why: Bare) {
+        self.bare_commits.get_or_create(&[("why", why.name())]).inc();
     }
 
     /// The histograms cannot say which wait made a slow write slow. So a commit's four can be logged together, in µs.

@@ -6,6 +6,7 @@
 mod absence;
 mod archive_book;
 mod archive_register;
+mod bare;
 mod budget;
 mod builds;
 mod cargo;
@@ -49,6 +50,7 @@ pub use archive_register::{
     Ancestry, ArchiveId, ArchiveIdentity, ArchiveRegister, ArchiveStanding, Descent, MAX_ARCHIVES,
     MAX_SHARDS, MAX_URL_CHARS, RegisterNote, Registration, ShardCounter, ShardProgress,
 };
+pub use bare::Bare;
 pub use builds::{Build, Builds, Disposal};
 pub use cargo::{Cargo, Load, MAX_HOST_CARGO, MAX_RIDING_SLOTS, MAX_TENANT_CARGO, Parcels};
 pub use claims::{Claim, Claims};

@@ -186,7 +186,7 @@ impl Load {
                         let (group, writer) = &mut tenants[tenant];
                         let (anchor, tag) = (writer.anchor(), self.args.window.map_or(due, |_| now));
                         match parcel.clone().zip(words[tenant]) {
-                            Some((parcel, word)) if pipe.may_ride(*group, anchor.tenant(), parcel.len()) => {
+                            Some((parcel, word)) if pipe.may_ride(*group, anchor.tenant(), parcel.len()).is_ok() => {
                                 riding.push_back((now, tenant, anchor.slot()));
                                 pipe.ride(*group, Rider { anchor, parcel, word, deadline: None }, tag);
                             }

@@ -114,7 +114,11 @@ impl<M> Pipeline<M> {
         let transactions = self.open_writes().map_or(1, |(_, transactions)| transactions);
         bytes <= MAX_OVERLAPPED_BYTES.min(MAX_RIDING_BYTES * u64::from(transactions))
             && (!is_first || planted::is_on(Bug::FirstAnchorRides))
-            && self.oldest(Stage::Holders).is_none_or(|sealed| now - sealed < PROMPT_HOLDERS)
+            && self.are_holders_prompt(now)
+    }
+
+    pub fn are_holders_prompt(&self, now: Instant) -> bool {
+        self.oldest(Stage::Holders).is_none_or(|sealed| now - sealed < PROMPT_HOLDERS)
     }
 
     /// Takes the next commit. Once the gate has closed, a commit must go nowhere: its writers may have been told

@@ -9,7 +9,7 @@ use keelbox_commit::{
     AfterTurn, Answer, Commit, Failure, Leave, News, Next, Outgoing, Pipeline, Ride, SignalId, Signed, Stage,
     Tick,
 };
-use keelbox_ledger_client::{LedgerTime, Outcome, Pipe, Rider, Verdict};
+use keelbox_ledger_client::{Bare, LedgerTime, Outcome, Pipe, Rider, Verdict};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_region::{Error as RegionError, Sealed};
 use keelbox_store::{Persister, pack_cargo};
@@ -197,17 +197,13 @@ impl Generation {
             serving.fail(panicked);
             None
         });
-        let could_ride = sealed.as_ref().is_some_and(|sealed| {
-            (sealed.is_self_contained() || planted::is_on(Bug::CheckpointRides))
-                && io.tick.are_holders_prompt(now.into_std())
-                && serving.has_ready_holders()
-        });
+        let has_holders = sealed.is_some() && serving.has_ready_holders();
         let (mut taken, mut next) = (None, None);
         let after = serving.replies.change(|pipeline| {
             // Its writers may have been told already that it had no effect.
             if let Some(sealed) = sealed.as_ref().filter(|_| pipeline.gate().is_live()) {
                 let applied = pipeline.open_writes().map_or(now, |(applied, _)| applied.into());
-                let commit = self.commit(pipeline, sealed, could_ride, io, now);
+                let commit = self.commit(pipeline, sealed, has_holders, io, now);
                 let rides = commit.cargo.is_some();
                 pipeline.sealed(commit);
                 pipeline.awaited_batch().into_iter().for_each(|batch| io.tick.hurry(batch));
@@ -235,17 +231,24 @@ impl Generation {
         &self,
         pipeline: &Pipeline<Charged>,
         sealed: &Sealed,
-        could_ride: bool,
+        has_holders: bool,
         io: &mut Io,
         now: Instant,
     ) -> Commit {
         let (Serving { group, tenant, .. }, bytes, now) =
             (&*self.serving, sealed.buffered.bytes(), now.into_std());
-        // Its cargo is no smaller, so a tick that is full copies nothing.
-        let rides = could_ride && pipeline.may_ride(bytes, now) && io.tick.has_room_for(bytes as usize);
-        let cargo = rides.then(|| pack_cargo(sealed.chunks())).filter(|cargo| {
-            io.tick.has_room_for(cargo.len()) && io.ledger.may_ride(*group, *tenant, cargo.len())
-        });
+        let mut board = || {
+            Bare::Contents.unless(sealed.is_self_contained() || planted::is_on(Bug::CheckpointRides))?;
+            Bare::FewHolders.unless(has_holders)?;
+            Bare::LateHolders.unless(io.tick.are_holders_prompt(now) && pipeline.are_holders_prompt(now))?;
+            Bare::SizeOrFirst.unless(pipeline.may_ride(bytes, now))?;
+            // Its cargo is no smaller, so a tick that is full copies nothing.
+            Bare::FullTick.unless(io.tick.has_room_for(bytes as usize))?;
+            let cargo = pack_cargo(sealed.chunks());
+            Bare::FullTick.unless(io.tick.has_room_for(cargo.len()))?;
+            io.ledger.may_ride(*group, *tenant, cargo.len()).map(|()| cargo)
+        };
+        let cargo = board().inspect_err(|&why| io.env.metrics.went_bare(why)).ok();
         let batch = io.tick.add_commit(cargo.as_ref().map_or(0, Bytes::len));
         let (Sealed { version, deadline, .. }, own_syncs) =
             (sealed, 1 + u8::from(sealed.has_staged_values()));

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::{Pipe, Route};
 use crate::{
-    LedgerTime,
+    Bare, LedgerTime,
     open_calls::{CallId, Kind},
 };
 
@@ -29,12 +29,10 @@ pub struct Rider {
 impl<Tag> Pipe<Tag> {
     /// Whether a parcel of so many bytes is within the limits on cargo, and the group's witnesses are likely to take it.
     /// If so, it counts against the links' budget until the next flush.
-    pub fn may_ride(&mut self, group: usize, tenant: TenantId, bytes: usize) -> bool {
-        let links = self.routes[group].links.as_mut();
-        self.holds.has_room(tenant, bytes)
-            && links.is_some_and(|links| {
-                links.witnesses.take_cargo(bytes, self.holds.bytes_of(tenant), Instant::now())
-            })
+    pub fn may_ride(&mut self, group: usize, tenant: TenantId, bytes: usize) -> Result<(), Bare> {
+        Bare::CargoLimit.unless(self.holds.has_room(tenant, bytes))?;
+        let links = self.routes[group].links.as_mut().ok_or(Bare::FewWitnesses)?;
+        links.witnesses.take_cargo(bytes, self.holds.bytes_of(tenant), Instant::now())
     }
 
     /// Appends an anchor with its cargo, from the next [`flush`](Self::flush) on. It may be published before it is durable.

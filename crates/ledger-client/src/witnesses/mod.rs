@@ -27,7 +27,7 @@ use self::{
     member::{Member, Text},
 };
 use crate::{
-    Claim, Claims, Reading,
+    Bare, Claim, Claims, Reading,
     budget::{LEAST_ROUND, PACKET_BYTES},
     carrier::{PIECE_BYTES, Room},
     protocol::{HEARTBEAT, Members, Testimony},
@@ -140,11 +140,11 @@ impl<Call: Copy> Witnesses<Call> {
 
     /// Whether such a majority has room for cargo too, and the links for one more parcel. It then counts as sent. Its tenant
     /// has `earlier` bytes of cargo, which go with it while questions may be reordered.
-    pub fn take_cargo(&mut self, parcel: usize, earlier: usize, now: Instant) -> bool {
+    pub fn take_cargo(&mut self, parcel: usize, earlier: usize, now: Instant) -> Result<(), Bare> {
         let takes_cargo = |link: &Member| link.is_prompt() && !link.is_stuck(now) && link.has_room_for_cargo;
-        if !self.are_most(takes_cargo) {
-            return false;
-        }
+        Bare::FewWitnesses.unless(self.are_prompt())?;
+        Bare::CargoLimit.unless(self.are_most(|link| link.is_prompt() && link.has_room_for_cargo))?;
+        Bare::Overdue.unless(self.are_most(takes_cargo))?;
         let bytes = if self.is_spread() { parcel + earlier } else { parcel };
         let boarded = self.boarded_bytes + bytes;
         let loss = self.loss(now);
@@ -153,7 +153,7 @@ impl<Call: Copy> Witnesses<Call> {
             self.offered = ((self.offered.0 as f64 * kept) as usize + bytes, now);
             // If only some can ride, the others set the p99, and the cargo only delays them.
             if loss == Loss::Heavy || self.are_most(|link| link.is_crowded_by(boarded, self.offered.0)) {
-                return false;
+                return Err(Bare::Lossy);
             }
         }
         let (mut refusing, mut taking) = (Members::default(), 0);
@@ -165,14 +165,14 @@ impl<Call: Copy> Witnesses<Call> {
                 taking += 1;
             }
         }
-        let fits = taking > self.links.len() / 2;
-        if fits {
-            self.boarded_bytes = boarded;
-            for member in refusing.iter() {
-                self.links[member].iter_mut().for_each(|link| link.note_unwanted_cargo(now));
-            }
+        if taking <= self.links.len() / 2 {
+            return Err(if refusing.count() > 0 { Bare::Narrow } else { Bare::Lossy });
         }
-        fits
+        self.boarded_bytes = boarded;
+        for member in refusing.iter() {
+            self.links[member].iter_mut().for_each(|link| link.note_unwanted_cargo(now));
+        }
+        Ok(())
     }
 
     /// Those who get the next question. A member is spared only if a majority is left without it.

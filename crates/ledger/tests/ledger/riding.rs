@@ -70,7 +70,7 @@ impl Host {
     }
 
     fn may_ride(&self, owner: &Owner, bytes: usize) -> bool {
-        self.0.lock().may_ride(0, owner.writer.head.tenant(), bytes)
+        self.0.lock().may_ride(0, owner.writer.head.tenant(), bytes).is_ok()
     }
 
     async fn outcomes(&mut self, count: usize) -> Vec<Outcome> {
