@@ -5,7 +5,7 @@
 
 use std::{io, sync::Arc, thread, time::Duration};
 
-use keelbox_machine::{Listener, Machine, Stream};
+use keelbox_machine::{Callee, Listener, Machine, Stream};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split},
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
@@ -39,7 +39,7 @@ impl Delay {
                 Ok(listener) => listener,
                 Err(error) => return drop(report.send(Err(error))),
             };
-            listener.tune_for_links();
+            listener.tune_for_links(Callee::Replica);
             drop(report.send(Ok(listener.address())));
             let (queue, under_way) = mpsc::unbounded_channel();
             tokio::spawn(deliver(under_way));
@@ -87,7 +87,7 @@ async fn accept(listener: Box<dyn Listener>, target: Arc<str>, line: Line) {
 
 async fn connect(caller: Stream, target: Arc<str>, line: Line) {
     let machine = Machine::os();
-    let Ok(callee) = machine.net.connect(&target).await else {
+    let Ok(callee) = machine.net.connect_to(&target, Callee::Replica).await else {
         // The caller's side is accepted already, so a refusal reaches it as a close.
         return machine.sleep_exact(Instant::now() + line.delay * 2).await;
     };

@@ -40,7 +40,7 @@ use futures::future::BoxFuture;
 pub use gauge::{Call, Gauge, Load, is_fault};
 pub use lock::QueueLock;
 pub use loops::doze;
-pub use net::{Io, Listener, Net, Stream};
+pub use net::{Callee, Io, Listener, Net, Stream};
 pub use os::{LIFELINE, Os};
 pub use overlap::{Append, Overlap};
 pub use peers::PeerWatch;

@@ -13,7 +13,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use rustix::net::{SendFlags, send};
+use rustix::net::{SendFlags, send, sockopt};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
@@ -83,13 +83,34 @@ pub(crate) struct Socket {
     is_full: bool,
     /// When a write that waits is next tried regardless.
     retry: Option<Pin<Box<Sleep>>>,
+    /// When it was last read, if it has not been written since.
+    read: Option<Instant>,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
-        let mut socket =
-            Self { watch: None, stream: Some(stream), has_moved: false, is_full: false, retry: None };
+        let mut socket = Self {
+            watch: None,
+            stream: Some(stream),
+            has_moved: false,
+            is_full: false,
+            retry: None,
+
+            read: None,
+        };
         socket.watch_peer().map(|()| socket)
+    }
+
+    /// Linux keeps an acknowledgement back for the next write only if the last write came within 40 ms of a read. This has it do
+    /// so after a slower answer too, and after a lull.
+    fn spare_next_ack(&mut self) -> io::Result<()> {
+        /// Linux counts in ticks, which mostly have 4 ms or less.
+        const PROMPT: Duration = Duration::from_millis(36);
+        if self.read.take().is_some_and(|read| read.elapsed() > PROMPT) {
+            // Only the count of packets depends on it.
+            let _ = sockopt::set_tcp_quickack(&*self.stream()?, false);
+        }
+        Ok(())
     }
 
     fn watch_peer(&mut self) -> io::Result<()> {
@@ -123,6 +144,7 @@ impl Socket {
         first: &[u8],
     ) -> Poll<io::Result<usize>> {
         const RETRY: Duration = Duration::from_secs(2);
+        self.spare_next_ack()?;
         self.retry.take_if(|_| written.is_ready());
         while written.is_pending()
             && self.retry.get_or_insert_with(|| Box::pin(sleep(RETRY))).as_mut().poll(context).is_ready()
@@ -148,7 +170,11 @@ impl AsyncRead for Socket {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         self.move_here()?;
-        self.stream()?.poll_read(context, buffer)
+        let read = self.stream()?.poll_read(context, buffer);
+        if read.is_ready() {
+            self.read = Some(Instant::now());
+        }
+        read
     }
 }
 
@@ -213,6 +239,18 @@ mod tests {
             io::Read::read_exact(&mut client, &mut echoed).unwrap();
             assert_eq!(echoed, [byte]);
         }
+    }
+
+    #[tokio::test]
+    async fn a_socket_keeps_its_next_acknowledgement_back_even_after_a_lull() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut near, (mut far, _)) = (Socket::new(near).unwrap(), listener.accept().await.unwrap());
+        far.write_u8(1).await.unwrap();
+        near.read_u8().await.unwrap();
+        sleep(Duration::from_millis(200)).await;
+        near.write_u8(2).await.unwrap();
+        assert_eq!(sockopt::tcp_quickack(&*near.stream().unwrap()), Ok(false));
     }
 
     #[tokio::test]

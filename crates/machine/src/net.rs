@@ -10,9 +10,20 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Io for T {}
 
 pub type Stream = Box<dyn Io>;
 
+/// Whose port a link leads to. That decides how soon a packet counts as lost.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Callee {
+    Host,
+    Replica,
+}
+
 pub trait Net: Send + Sync + 'static {
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>>;
+    /// To any port of a host.
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
+    fn connect_to<'a>(&'a self, address: &'a str, _: Callee) -> BoxFuture<'a, io::Result<Stream>> {
+        self.connect(address)
+    }
     /// The addresses that this one stands for, each fit for [`Self::connect`].
     fn resolve<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
         Box::pin(async move { Ok(vec![address.to_owned()]) })
@@ -31,8 +42,8 @@ pub trait Listener: Send + Sync + 'static {
     }
     /// The address that was bound, with its real port.
     fn address(&self) -> String;
-    /// Says that the connections to come are links between nodes, like those that [`Net::connect`] makes.
-    fn tune_for_links(&self) {}
+    /// Says that the connections to come are links between nodes, like those that [`Net::connect_to`] makes.
+    fn tune_for_links(&self, _: Callee) {}
     /// The operating system's socket, if it is one.
     fn socket(&self) -> Option<BorrowedFd<'_>> {
         None

@@ -15,7 +15,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Listener, Net, Stream, System, dial::first_to_connect, loops, names::resolve, reactor};
+use crate::{Callee, Listener, Net, Stream, System, dial::first_to_connect, loops, names::resolve, reactor};
 
 /// Connections that may wait for `accept`: a restarted host's clients all come back at once.
 const BACKLOG_CONNECTIONS: u32 = 4096;
@@ -55,9 +55,15 @@ impl System for Os {
     }
 }
 
-/// What a lost packet costs beyond the round trip. A node acknowledges within its own margin, and a client may take 40 ms.
-const LINK_RETRANSMISSION: Duration = Duration::from_millis(20);
-const CLIENT_RETRANSMISSION: Duration = Duration::from_millis(50);
+/// What a lost packet costs beyond the round trip. Linux sends a bare acknowledgement within the same margin, or after 40 ms.
+///
+/// A host's answer mostly waits for the ledger, so only a margin above that wait lets the answer carry the acknowledgement.
+const fn retransmission_margin(callee: Callee) -> Duration {
+    Duration::from_millis(match callee {
+        Callee::Host => 50,
+        Callee::Replica => 20,
+    })
+}
 
 impl Net for Os {
     fn max_descriptors(&self) -> usize {
@@ -74,7 +80,7 @@ impl Net for Os {
             let address = *resolve(address).await?.first().ok_or(io::ErrorKind::NotFound)?;
             let socket = socket_for(address)?;
             socket.set_reuseaddr(true)?;
-            retransmit_after(&socket, CLIENT_RETRANSMISSION);
+            retransmit_after(&socket, retransmission_margin(Callee::Host));
             socket.bind(address)?;
             Ok(Box::new(socket.listen(BACKLOG_CONNECTIONS)?) as Box<dyn Listener>)
         }
@@ -82,10 +88,14 @@ impl Net for Os {
     }
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        self.connect_to(address, Callee::Host)
+    }
+
+    fn connect_to<'a>(&'a self, address: &'a str, callee: Callee) -> BoxFuture<'a, io::Result<Stream>> {
         async move {
             let attempt = |address| async move {
                 let socket = socket_for(address)?;
-                unpaced(&socket);
+                unpaced(&socket, callee);
                 socket.connect(address).await
             };
             undelayed(first_to_connect(resolve(address).await?, attempt).await?)
@@ -111,8 +121,8 @@ impl Listener for TcpListener {
         self.local_addr().expect("a listener is bound").to_string()
     }
 
-    fn tune_for_links(&self) {
-        unpaced(self);
+    fn tune_for_links(&self, callee: Callee) {
+        unpaced(self, callee);
     }
 
     fn socket(&self) -> Option<BorrowedFd<'_>> {
@@ -128,10 +138,10 @@ fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
 /// hold back a burst of small messages. Reno does neither, and every process may choose it.
 ///
 /// The socket must not be connected yet. One that has begun with BBR stays paced, whatever it changes to.
-fn unpaced(socket: impl AsFd) {
+fn unpaced(socket: impl AsFd, callee: Callee) {
     // Only the tail of the wait depends on it.
     let _ = sockopt::set_tcp_congestion(&socket, "reno");
-    retransmit_after(socket, LINK_RETRANSMISSION);
+    retransmit_after(socket, retransmission_margin(callee));
 }
 
 /// Linux waits 200 ms more than the round trip before it resends a packet that no later one shows to be lost. Kernels

@@ -9,7 +9,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_chain::HostName;
-use keelbox_machine::{Listener, Machine, Stream, level::Level};
+use keelbox_machine::{Callee, Listener, Machine, Stream, level::Level};
 use keelbox_seal::{Identity, LedgerId, Peer, Power, Recipient, Role, Serial, Warrant};
 use parking_lot::Mutex;
 use rustls::{ServerConfig, Side};
@@ -35,6 +35,10 @@ const CONNECT_DEADLINE: Duration = Duration::from_secs(5);
 const LEDGER_HANDSHAKES: usize = 4096;
 
 const OTHER_LEDGER: &str = "it belongs to another ledger: its bundle, or this program's file, is of a fleet that `keelbox init --new-ledger` has replaced";
+
+fn callee(peer: &Peer) -> Callee {
+    if peer.role == Role::Ledger { Callee::Replica } else { Callee::Host }
+}
 
 type Handler = Box<dyn Fn(Peer, Link) -> BoxFuture<'static, ()> + Send + Sync>;
 
@@ -284,7 +288,8 @@ impl Node {
         let Inner { machine, connector, refusals, serials, greeter, .. } = &*self.0;
         let denied = |why| io::Error::new(io::ErrorKind::PermissionDenied, why);
         refusals.admit(peer).map_err(denied)?;
-        let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, machine.net.connect(address).await?);
+        let socket = machine.net.connect_to(address, callee(peer)).await?;
+        let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
         let stream = connector.connect(peer.server_name(), socket).await?;
         let handshake = Handshake::of(stream.get_ref().1, Side::Client)?;
         if handshake.ledger != self.0.ledger {
@@ -327,7 +332,7 @@ impl Node {
         listener: Box<dyn Listener>,
         mut services: Services,
     ) -> impl Future<Output = ()> + Send + use<> {
-        listener.tune_for_links();
+        listener.tune_for_links(callee(&self.0.me));
         services.add(GREETING_SERVICE, Power::Look.roles(), |_, _| async {});
         let administrators = self.0.administrators.clone();
         services

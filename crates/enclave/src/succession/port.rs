@@ -3,7 +3,7 @@
 use std::{io, net::IpAddr, sync::Arc};
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use keelbox_machine::{Listener, Stream};
+use keelbox_machine::{Callee, Listener, Stream};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -56,7 +56,7 @@ impl Listener for Port {
         self.address.clone()
     }
 
-    fn tune_for_links(&self) {
-        self.listener.lock().iter().for_each(|listener| listener.tune_for_links());
+    fn tune_for_links(&self, callee: Callee) {
+        self.listener.lock().iter().for_each(|listener| listener.tune_for_links(callee));
     }
 }

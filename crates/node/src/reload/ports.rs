@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures::{FutureExt, future::BoxFuture};
-use keelbox_machine::{Listener, Net, Os, Stream};
+use keelbox_machine::{Callee, Listener, Net, Os, Stream};
 use parking_lot::Mutex;
 use rustix::{
     io::{FdFlags, fcntl_setfd},
@@ -80,6 +80,10 @@ impl Net for Ports {
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Os.connect(address)
+    }
+
+    fn connect_to<'a>(&'a self, address: &'a str, callee: Callee) -> BoxFuture<'a, io::Result<Stream>> {
+        Os.connect_to(address, callee)
     }
 
     fn resolve<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
