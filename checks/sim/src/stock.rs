@@ -8,6 +8,7 @@ mod connect;
 pub mod limits;
 pub mod messages;
 pub mod once;
+pub mod relays;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
@@ -65,7 +66,7 @@ pub(crate) struct Dialler {
     pub login: String,
 }
 
-type Link = BufReader<Stream>;
+pub type Link = BufReader<Stream>;
 
 fn any_host() -> Peer {
     Peer::new(Role::Enclave, "any")

@@ -1,10 +1,11 @@
 //! No answer misleads a client that retries as the stock ones do. `STOCK_SEEDS=100..400` searches further.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use keelbox_sim::stock::{
     Weather, delay_an_exec, limits, messages,
     once::{self, Fault, Way},
+    relays::Relayed,
     run, waits_in_an_outage, write_behind_a_move, write_through_a_freeze,
 };
 
@@ -185,4 +186,77 @@ fn a_subscriber_hears_every_message_or_is_closed_and_no_move_closes_it() {
         println!("seed {seed}: {heard:?}");
         assert!(heard.messages > 1000 && heard.wrongs.is_empty() && (has_faults || heard.closes == 0));
     }
+}
+
+#[test]
+fn a_sparse_relayed_request_is_one_message_each_way() {
+    let mut client = Relayed::new(0);
+    let messages = client.count(|client| {
+        for (turn, pause) in [20, 100, 700, 3000].into_iter().cycle().take(40).enumerate() {
+            assert!(!client.call(["SET key 1", "EXISTS key", "INCR key"][turn % 3]).starts_with('-'));
+            client.fleet.run_for(pause);
+        }
+    });
+    assert_eq!((messages.to_owner, messages.from_owner), (40, 40));
+}
+
+#[test]
+fn a_trunk_rests_unless_a_client_subscribes_or_blocks() {
+    for (request, beats) in [("EXISTS key", 2..=3), ("SUBSCRIBE news", 39..=41), ("BLPOP jobs 0", 39..=41)] {
+        let mut client = Relayed::new(0);
+        let _sent = client.send(request);
+        client.fleet.run_for(1000);
+        let messages = client.count(|client| client.fleet.run_for(20_000));
+        assert!(beats.contains(&messages.to_owner), "{request}: {messages:?}");
+    }
+}
+
+/// B4
+#[test]
+fn a_relay_that_is_frozen_at_rest_passes_no_old_write_on() {
+    for (rested_for, notices) in [(0, false), (3000, false), (6400, false), (3000, true)] {
+        let mut client = Relayed::new(0);
+        let relay = client.relay();
+        client.fleet.run_for(rested_for);
+        client.fleet.world.pause(relay);
+        let old = client.send("SET key old");
+        client.fleet.run_for(5000);
+        assert_eq!(client.call_owner("SET key new"), "+OK");
+        // So only its trunk can tell it of a freeze.
+        client.fleet.replicas.iter().for_each(|replica| client.fleet.world.net.cut(*replica, relay));
+        client.fleet.world.resume(relay, notices);
+        client.fleet.run_for(1000);
+        client.fleet.world.net.mend_all();
+        assert!(client.reply_to(old).starts_with('-'));
+        assert_eq!(client.call_owner("GET key"), "$3 new");
+    }
+}
+
+/// B3052
+#[test]
+fn a_slow_way_to_an_owner_that_the_ledger_hears_costs_few_questions_and_no_alarm() {
+    let mut client = Relayed::new(0);
+    let calm = client.count(|client| client.fleet.run_for(10_000));
+    client.congest(500);
+    let congested = client.count(|client| {
+        let end = client.fleet.world.now() + 10_000;
+        client.connect();
+        (0..6).for_each(|_| assert_eq!(client.call("SET key 1"), "+OK"));
+        client.fleet.run_for(end - client.fleet.world.now());
+    });
+    println!("{calm:?}, and then {congested:?}");
+    assert!(congested.to_ledger < calm.to_ledger + 50 && congested.to_mirrors == calm.to_mirrors);
+}
+
+/// B3052
+#[test]
+fn only_the_first_seconds_writes_are_in_doubt_when_a_trunk_stalls() {
+    let mut client = Relayed::new(0);
+    client.cut();
+    let replies = client.stream(35, Duration::from_millis(100));
+    let count = |word| replies.iter().filter(|reply| reply.starts_with(word)).count();
+    assert!(count("-UNKNOWN") <= 11 && count("-UNKNOWN") + count("-TRYAGAIN") == 35, "{replies:#?}");
+    client.fleet.world.net.mend_all();
+    client.fleet.run_for(5000);
+    assert_eq!(client.call_owner("EXISTS count"), ":0");
 }

@@ -90,6 +90,6 @@ pub use session::{Arrived, SLICE_WORK, Session};
 pub use succession::Succession;
 pub use tenant::Tenant;
 pub use tenure::{Tenure, Tide};
-pub use trunk::{OwnersClock, Relayer, Spur, serve_spur};
+pub use trunk::{Relayer, Spur, Tether, serve_spur};
 pub use usage::{Counts, Meter, Totals, Traffic, Usage, keep_highest, sum_of};
 pub use vouchers::Voucher;

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join};
 use keelbox_chain::{Descriptor, Generation, Head, Owner, TenantName};
 use keelbox_machine::Stream;
 use keelbox_wire::Services;
@@ -19,7 +19,7 @@ use crate::{
     Condition, Enclave, Error, Tenant,
     env::{Alarm, Env, Event},
     phase::Phase,
-    trunk::{self, OwnersClock, Relayer, Service, Terminus, Trunks},
+    trunk::{self, Relayer, Service, Terminus, Tether, Trunks},
     tunnel::Tunnels,
 };
 
@@ -27,6 +27,8 @@ use crate::{
 const DIAL_LIMIT: Duration = Duration::from_millis(2500);
 /// A dial that takes longer than this may be to a hung owner, so its head is watched.
 const SLOW_DIAL: Duration = Duration::from_millis(50);
+/// An owner that the ledger has heard within this time is only slow. It is well short of the silence that a takeover needs.
+const MISSED_HEARTBEAT: Duration = Duration::from_millis(200);
 /// A mirror's head names the owner if that has claimed the copy this lately.
 const FRESH_CLAIM: Duration = Duration::from_secs(1);
 
@@ -49,7 +51,7 @@ pub enum Route {
     Local(Tenant),
     /// A connection to the owner's front end, on which nothing has been said yet, and the process at its far end.
     /// Writes must be flushed. Last comes the generation that the ledger has confirmed on the way, if any.
-    Relay(Stream, Owner, OwnersClock, Option<Generation>),
+    Relay(Stream, Owner, Tether, Option<Generation>),
 }
 
 pub(crate) struct Relays {
@@ -139,10 +141,10 @@ impl Enclave {
                 () = self.owner_replaced(&head, began, &mut alarm) => Err(io::ErrorKind::Interrupted.into()),
             };
             match dialled {
-                Ok((stream, (run, clock, times))) => {
+                Ok((stream, (run, tether, times))) => {
                     self.env.ledger.note_hearsay(&times);
                     let tunnel = self.relays.tunnels.open(stream, name, run, owner.run);
-                    return Ok(Route::Relay(tunnel, Owner { run, ..owner }, clock, confirmed));
+                    return Ok(Route::Relay(tunnel, Owner { run, ..owner }, tether, confirmed));
                 }
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 // A mirror is about to take over. Turned away now, every client would come back again and again.
@@ -186,12 +188,19 @@ impl Enclave {
     async fn owner_replaced(&self, dialled: &Head, began: Instant, alarm: &mut Alarm) {
         let Descriptor { name, owner, .. } = dialled.descriptor();
         sleep(SLOW_DIAL).await;
-        while let Some(head) = self.env.ledger.head(name).await {
+        let (ledger, group) = (&self.env.ledger, self.env.layout.group_of(name));
+        while let (Some(head), silence) = join(ledger.head(name), ledger.silence(group, &[owner.run])).await {
             if head.descriptor().owner != *owner {
                 return self.env.watch_if_mirror(&head);
             }
-            alarm.raise(&self.env, &head);
-            pause_since(began).await;
+            // On a congested network every dial is slow, and an alarm may cost a handshake with each mirror.
+            match silence.first().and_then(|silence| MISSED_HEARTBEAT.checked_sub(*silence)) {
+                Some(calm) => sleep(calm).await,
+                None => {
+                    alarm.raise(&self.env, &head);
+                    pause_since(began).await;
+                }
+            }
         }
     }
 

@@ -123,6 +123,7 @@ impl Tunnels {
 }
 
 /// Cuts the tunnels if their owner has been replaced, or is long silent. The longer the doubt has lasted, the less often it asks.
+/// About an owner that the ledger hears, it asks again only once that can have been silent for long enough to be replaced.
 async fn check(env: Arc<Env>, bundle: Arc<Bundle>, doubt: Duration) {
     let silence = env.ledger.silence(env.layout.group_of(&bundle.name), &[bundle.run]);
     let answers = timeout(SILENT_OWNER, futures::future::join(env.ledger.head(&bundle.name), silence)).await;
@@ -144,7 +145,9 @@ async fn check(env: Arc<Env>, bundle: Arc<Bundle>, doubt: Duration) {
     if is_replaced && !may_yet_answer() || silence.iter().any(|it| *it > SILENT_OWNER) {
         bundle.cut.cancel();
     }
-    sleep((doubt / 16).min(SILENT_OWNER)).await;
+    // On a congested network every tunnel is in doubt, and their questions would congest it further.
+    let calm = silence.first().map_or(Duration::ZERO, |silence| DOUBT.saturating_sub(*silence));
+    sleep((doubt / 16).clamp(calm, SILENT_OWNER)).await;
     bundle.is_being_checked.store(false, Relaxed);
 }
 

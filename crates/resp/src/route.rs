@@ -82,9 +82,14 @@ impl Route {
             }
             // Answers first, since no batch should leave for an owner that is about to be given up.
             Self::Away(link) => {
+                let now = means.clock.now;
                 has_moved = hear(link, context, conversation, means)?;
                 conversation.next_card(|| link.takes_card()).into_iter().for_each(|card| link.show(card));
-                while link.takes_orders()
+                // More batches would only be in doubt with those that have gone. The answers to those end the wait.
+                let is_stalled = conversation.has_sent_any()
+                    && conversation.unanswered_since().is_some_and(|since| link.is_stalled(since, now));
+                while !is_stalled
+                    && link.takes_orders()
                     && let Some(order) = conversation.next_order(&woke)
                 {
                     link.push(order);
@@ -94,7 +99,8 @@ impl Route {
                 if let Some(draft) = conversation.draft() {
                     link.send_ahead(draft, conversation.dialect());
                 }
-                has_moved |= link.send(context) || was_backed_up && !link.is_backed_up();
+                has_moved |=
+                    link.send(context, conversation.awaits_owner()) || was_backed_up && !link.is_backed_up();
             }
         }
         Ok(has_moved)

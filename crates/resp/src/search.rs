@@ -84,12 +84,12 @@ pub async fn search(
                     }
                 }
             }
-            keelbox_enclave::Route::Relay(stream, owner, clock, newest) => {
+            keelbox_enclave::Route::Relay(stream, owner, tether, newest) => {
                 stale = Some(owner.clone());
                 let number = server.tunnels_opened.fetch_add(1, Relaxed);
                 let ticket = client.map(|client| Ticket { client, number });
                 let login = Link::log_in(
-                    (stream, Some(owner), clock),
+                    (stream, Some(owner), tether),
                     ticket,
                     name.clone(),
                     secret.clone(),

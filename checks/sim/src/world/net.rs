@@ -54,6 +54,7 @@ struct Pipe {
     sender: Reno,
     arrived: BytesMut,
     unread_bytes: usize,
+    messages: u64,
     closed: bool,
     reset: bool,
     reader_is_gone: bool,
@@ -113,6 +114,7 @@ impl Wires {
         let bytes = if let Packet::Data(bytes) = &packet { bytes.len() } else { 0 };
         *self.bytes_sent_to.entry(to).or_default() += bytes as u64;
         *self.messages.entry((from, to)).or_default() += 1;
+        self.pipes[id].messages += 1;
         (self.now, id, bytes).hash(&mut self.trace);
         self.busy.insert(id);
         if self.paths.contains_key(&(from, to)) {
@@ -307,6 +309,13 @@ impl Network {
     /// How many packets `from` has sent `to`. Off a modelled path, each write to a socket is one.
     pub fn messages(&self, from: Site, to: Site) -> u64 {
         self.0.lock().messages.get(&(from, to)).copied().unwrap_or(0)
+    }
+
+    /// The same each way, on the last connection that `from` has begun to `to`.
+    pub fn messages_on_newest(&self, from: Site, to: Site) -> [u64; 2] {
+        let wires = self.0.lock();
+        let newest = wires.pipes.chunks(2).rfind(|ways| (ways[0].from, ways[0].to) == (from, to));
+        newest.map_or([0; 2], |ways| [ways[0].messages, ways[1].messages])
     }
 
     pub fn mend_all(&self) {

@@ -18,15 +18,19 @@ const LEAP: Duration = Duration::from_secs(2);
 
 /// The time since the owner accepted a trunk, as its relay knows it. Cheap to clone.
 #[derive(Clone)]
-pub struct OwnersClock(Arc<Mutex<(Duration, Instant)>>);
+pub(super) struct OwnersClock(Arc<Mutex<(Duration, Instant)>>);
 
 impl OwnersClock {
-    /// What the owner's clock shows at least, once `moment` has come here. [`Relayer::moment`](super::Relayer::moment)
-    /// is its inverse.
+    /// What the owner's clock shows at least, once `moment` has come here.
     pub fn at(&self, moment: Instant) -> Duration {
         let (reading, heard) = *self.0.lock();
         let (ahead, behind) = (moment - heard, heard - moment);
         (reading + ahead - ahead / DRIFT).saturating_sub(behind + behind / DRIFT)
+    }
+
+    /// When the last reading came.
+    pub fn heard(&self) -> Instant {
+        self.0.lock().1
     }
 }
 
@@ -34,31 +38,38 @@ impl OwnersClock {
 pub(super) struct Follower {
     pub clock: OwnersClock,
     thaw: Thaw,
-    last: Option<Duration>,
-    /// When the last two beats were heard. An owner reads its clock for one only once the one before has arrived.
-    heard: [Instant; 2],
+    /// The last beat's reading, and a moment before it was taken.
+    last: Option<(Duration, Instant)>,
+    heard: Instant,
+    /// An owner reads its clock for a beat only once the one before has been answered. That was no sooner than this.
+    answered: Instant,
 }
 
 impl Follower {
     /// For a trunk that the owner has accepted since it was `dialled`.
     pub fn new(dialled: Instant, thaw: Thaw) -> Self {
         let clock = OwnersClock(Arc::new(Mutex::new((Duration::ZERO, Instant::now()))));
-        Self { clock, thaw, last: None, heard: [dialled; 2] }
+        Self { clock, thaw, last: None, heard: dialled, answered: dialled }
     }
 
     pub fn hear_beat(&mut self, told: Duration) {
         self.look_for_freeze(told);
         let now = Instant::now();
-        (self.last, self.heard) = (Some(told), [self.heard[1], now]);
-        // One that has been held up says less than was known.
-        let reading = told.max(self.clock.at(now));
+        // One that has been held up says less than was known. If more was known than is possible, the owner's clock has stood still.
+        let possible = told..=told + (now - self.answered);
+        let reading = Some(self.clock.at(now)).filter(|known| possible.contains(known)).unwrap_or(told);
         *self.clock.0.lock() = (reading, now);
+        (self.last, self.heard, self.answered) = (Some((told, self.answered)), now, now);
+    }
+
+    pub fn note_answer(&mut self, now: Instant) {
+        self.answered = now;
     }
 
     /// Takes any reading that has just come.
     pub fn look_for_freeze(&self, told: Duration) {
-        if self.last.is_some_and(|last| last + self.heard[0].elapsed() + LEAP < told) {
-            self.thaw.note(self.heard[1]);
+        if self.last.is_some_and(|(last, asked)| last + asked.elapsed() + LEAP < told) {
+            self.thaw.note(self.heard);
         }
     }
 }

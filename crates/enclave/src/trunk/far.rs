@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     Side, charge_for_trunk,
     frame::TrunkFrame,
-    presence::{PAUSE, Presence, Relayer},
+    presence::{PAUSE, Presence, REST, Relayer},
     pump::Pump,
     switch::Switch,
 };
@@ -53,6 +53,17 @@ pub(super) struct FarEnd<S> {
     pause: Pin<Box<Sleep>>,
     /// When the beat was sent that has yet to be answered.
     unanswered: Option<Instant>,
+    /// No beat rides with the next write.
+    is_nudging: bool,
+}
+
+/// How a beat has been answered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Answered {
+    No,
+    /// The owner is about to send something: a reply, or the next beat.
+    InTalk,
+    Alone,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> FarEnd<S> {
@@ -60,24 +71,29 @@ impl<S: AsyncRead + AsyncWrite + Unpin> FarEnd<S> {
         let (presence, switch) = (Arc::new(Presence::new()), Switch::new(false));
         let (pump, pause) =
             (Pump::new(stream, switch.clone(), charge), Box::pin(sleep_until(presence.began)));
-        Self { presence, switch, pump, pause, unanswered: None }
+        Self { presence, switch, pump, pause, unanswered: None, is_nudging: false }
     }
 
-    /// Takes the frames that have come, and says whether a beat has been answered. `accept` gives a new tunnel's share, and
-    /// the times that its relay is to hear.
+    /// Takes the frames that have come. `accept` gives a new tunnel's share, and the times that its relay is to hear.
     pub fn receive(
         &mut self,
         context: &mut Context,
         accept: impl Fn(&TenantName) -> (Share, Vec<LedgerTime>),
         mut pass_on: impl FnMut(Relayer, Stream),
-    ) -> io::Result<bool> {
-        let Self { presence, switch, pump, pause, unanswered } = self;
-        let was_waiting = unanswered.is_some();
+    ) -> io::Result<Answered> {
+        let Self { presence, switch, pump, pause, unanswered, .. } = self;
+        let (was_waiting, deliveries, mut has_rested) = (unanswered.is_some(), pump.deliveries, false);
         pump.receive(context, |frame| match frame {
             TrunkFrame::Heard => {
                 let sent = unanswered.take().ok_or(io::ErrorKind::InvalidData)?;
                 presence.note_answer(sent);
                 pause.as_mut().reset(sent + PAUSE);
+                Ok(())
+            }
+            TrunkFrame::Rested(date) => {
+                let sent = unanswered.take().ok_or(io::ErrorKind::InvalidData)?;
+                pause.as_mut().reset(presence.note_rest(sent, date) + PAUSE);
+                has_rested = true;
                 Ok(())
             }
             TrunkFrame::Open(tunnel, name) => {
@@ -89,17 +105,41 @@ impl<S: AsyncRead + AsyncWrite + Unpin> FarEnd<S> {
             }
             frame => switch.take(frame),
         })?;
-        Ok(was_waiting && unanswered.is_none())
+        Ok(match () {
+            () if !was_waiting || unanswered.is_some() => Answered::No,
+            () if pump.deliveries > deliveries => Answered::InTalk,
+            // The relay has asked for the time, and no reply is coming that it could ride with.
+            () if has_rested => {
+                pause.as_mut().reset(Instant::now());
+                Answered::InTalk
+            }
+            () => Answered::Alone,
+        })
     }
 
-    /// Sends what the link has room for, and a beat if one is due. Ready only with an error.
+    /// Sends a frame that needs no answer.
+    pub fn nudge(&mut self) {
+        self.switch.nudge();
+        self.is_nudging = true;
+    }
+
+    /// Sends what the link has room for. A beat rides with that, or goes alone once it is due. Ready only with an error.
     pub fn poll_send(&mut self, context: &mut Context) -> Poll<io::Result<Infallible>> {
-        if self.unanswered.is_none() && self.pause.poll_unpin(context).is_ready() {
-            let now = *self.unanswered.insert(Instant::now());
-            self.pump.shrink();
-            self.switch.put(&TrunkFrame::Beat(now - self.presence.began));
+        let Self { presence, switch, pump, pause, unanswered, is_nudging } = self;
+        let now = Instant::now();
+        let beat =
+            |unanswered: &mut Option<Instant>| TrunkFrame::Beat(*unanswered.insert(now) - presence.began);
+        while now >= pause.deadline() || pause.poll_unpin(context).is_ready() {
+            match unanswered {
+                None => switch.put(&beat(unanswered)),
+                // The link finds out that its other end is gone only if it has something to deliver.
+                Some(sent) if now - *sent > 2 * REST => switch.nudge(),
+                Some(_) => {}
+            }
+            pause.as_mut().reset(Instant::now() + 2 * REST);
         }
-        self.pump.poll_send(context)
+        let may_ride = !std::mem::take(is_nudging);
+        pump.poll_send(context, now, || (may_ride && unanswered.is_none()).then(|| beat(unanswered)))
     }
 }
 

@@ -19,7 +19,7 @@ pub(super) enum TrunkFrame {
     /// The sender has shut it down, and its bytes end here.
     End(TunnelNumber),
     /// The sender has dropped it. An owner's comes after its last replies. A relay's comes ahead of any later
-    /// [`Heard`](Self::Heard), and may pass requests that it has given up.
+    /// answer to a beat, and may pass requests that it has given up.
     Gone(TunnelNumber),
     /// From now on, each tunnel may have so many bytes on their way to the sender.
     Window(usize),
@@ -33,6 +33,9 @@ pub(super) enum TrunkFrame {
     Heard,
     /// The owner is about to exit.
     Exiting,
+    /// The relay's answer, if it has kept that back because none of its clients awaited anything. The owner's clock showed at
+    /// least this when it was sent.
+    Rested(Duration),
 }
 
 impl TrunkFrame {

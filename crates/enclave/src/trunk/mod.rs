@@ -3,12 +3,13 @@
 //! A trunk is one stream of [frames](frame), with one task at each end. What many tunnels have written since that task's
 //! last turn goes out in one write. Each tunnel has a window of its own, so a client that reads nothing holds up no other.
 //!
-//! The owner sends beats with the time on its [clock], and the relay answers each. A trunk that has gone silent ends with
-//! all its tunnels.
+//! The owner sends beats with the time on its [clock], and the relay [answers] each. Both ride with the tunnels' bytes,
+//! and a trunk with nothing under way rests. One that has gone silent ends with all its tunnels.
 //!
 //! An owner knows whether a relay has been away [since a tunnel was opened](presence), but not before. So it accepts each
 //! tunnel with the ledger's time, from which a relay that was frozen with its clock learns that its clients' writes are old.
 
+mod answers;
 mod clock;
 mod far;
 mod frame;
@@ -20,6 +21,7 @@ mod presence;
 mod pump;
 mod spur;
 mod switch;
+mod tether;
 
 use std::{
     collections::BTreeMap,
@@ -43,13 +45,17 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use self::{clock::Follower, presence::Presence};
-pub use self::{
-    clock::OwnersClock,
-    presence::Relayer,
-    spur::{Spur, serve_spur},
+use self::{
+    clock::{Follower, OwnersClock},
+    presence::Presence,
+    tether::Watchers,
 };
 pub(crate) use self::{far::Terminus, presence::VALIDITY};
+pub use self::{
+    presence::Relayer,
+    spur::{Spur, serve_spur},
+    tether::Tether,
+};
 
 /// A trunk's bytes pass through one task. So another is opened once all have this many tunnels, if the service allows.
 const BUSY_TUNNELS: usize = 8;
@@ -59,6 +65,8 @@ const SILENT_PAUSES: u32 = 3;
 /// A trunk closes once it has had no tunnel at so many looks in a row.
 const IDLE_LOOKS: u32 = 12;
 const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// So many trunks are asked for their owners' clocks when another is dialled.
+const CLOCKS_ASKED: usize = 3;
 
 /// Where the trunks of one protocol lead.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -108,6 +116,7 @@ type Slot = OnceCell<Trunk>;
 struct Trunk {
     run: RunId,
     clock: OwnersClock,
+    watchers: Watchers,
     opener: Opener,
     _task: AbortOnDropHandle<()>,
 }
@@ -119,7 +128,7 @@ enum Opener {
 
 /// Which end of a tunnel this is.
 enum Side {
-    Relay { _keeps_open: Arc<dyn Send + Sync> },
+    Relay { _keeps_open: Box<dyn Send + Sync> },
     Owner(Arc<Presence>),
 }
 
@@ -137,13 +146,13 @@ impl Trunks {
         Arc::new(Self { node, shares, thaw, slots: Mutex::default() })
     }
 
-    /// A tunnel that the process at the owner's address has accepted, and that process's run, clock and times of the ledger.
+    /// A tunnel that the process at the owner's address has accepted, and that process's run and times of the ledger.
     pub async fn open(
         self: &Arc<Self>,
         owner: &Owner,
         service: Service,
         name: &TenantName,
-    ) -> io::Result<(Stream, (RunId, OwnersClock, Vec<LedgerTime>))> {
+    ) -> io::Result<(Stream, (RunId, Tether, Vec<LedgerTime>))> {
         let to = (
             owner.host.clone(),
             owner.address.clone(),
@@ -163,13 +172,13 @@ impl Trunks {
                     AbortOnDropHandle::new(tokio::spawn(dial)).await??;
                 }
                 let trunk = slot.get().expect("it has been dialled");
-                let (share, side) =
-                    (self.shares.of(name.as_str()), Side::Relay { _keeps_open: slot.clone() });
+                let share = self.shares.of(name.as_str());
+                let (tether, side) = Tether::new(&trunk.clock, &trunk.watchers, slot.clone());
                 let (end, times) = match &trunk.opener {
                     Opener::Newest(opener) => opener.open(name, &share, side).await?,
                     Opener::Level9(opener) => opener.open(name, &share, side).await?,
                 };
-                io::Result::Ok((end, (trunk.run, trunk.clock.clone(), times)))
+                io::Result::Ok((end, (trunk.run, tether, times)))
             };
             match opened.await {
                 Ok(opened) => return Ok(opened),
@@ -203,7 +212,18 @@ impl Trunks {
         }
     }
 
+    /// A new trunk's clock cannot show that this host has just been frozen with its own. An older one's can, unless that rests.
+    fn ask_clocks(&self) {
+        let table = self.slots.lock();
+        let openers = table.values().flatten().filter_map(|slot| match &slot.get()?.opener {
+            Opener::Newest(opener) => Some(opener),
+            Opener::Level9(_) => None,
+        });
+        openers.take(CLOCKS_ASKED).for_each(near::Opener::rouse);
+    }
+
     async fn dial(self: &Arc<Self>, to: &Destination, slot: &Arc<Slot>) -> io::Result<Trunk> {
+        self.ask_clocks();
         let (host, address, service, is_newest, _) = to;
         let (peer, dialled) = (Peer::new(Role::Enclave, host.as_str()), Instant::now());
         let service = if *is_newest { service.name } else { service.level9_name };
@@ -211,9 +231,9 @@ impl Trunks {
         let mut run = RunId(Default::default());
         stream.read_exact(&mut run.0).await?;
         let follower = Follower::new(dialled, self.thaw.clone());
-        let clock = follower.clock.clone();
+        let (clock, watchers) = (follower.clock.clone(), Watchers::default());
         let (opener, carrying) = if *is_newest {
-            let (opener, carrying) = near::begin(stream, follower, self.shares.clone());
+            let (opener, carrying) = near::begin(stream, follower, watchers.clone(), self.shares.clone());
             (Opener::Newest(opener), carrying.boxed())
         } else {
             let (opener, carrying) = level9::begin(stream, follower, self.shares.clone()).await?;
@@ -230,7 +250,7 @@ impl Trunks {
             }
             slot.upgrade().inspect(|slot| trunks.retire(&to, slot));
         });
-        Ok(Trunk { run, clock, opener, _task: AbortOnDropHandle::new(task) })
+        Ok(Trunk { run, clock, watchers, opener, _task: AbortOnDropHandle::new(task) })
     }
 
     /// Never returns, since a tunnel may have been opened just then.

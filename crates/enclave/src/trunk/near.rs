@@ -20,18 +20,21 @@ use keelbox_machine::Stream;
 use keelbox_shares::{Share, Shares};
 use parking_lot::Mutex;
 use tokio::{
-    sync::oneshot,
+    sync::{oneshot, watch},
     time::{Instant, interval, sleep},
 };
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    PROBE_EVERY, SILENT_PAUSES, Side, charge_for_trunk,
+    PROBE_EVERY, SILENT_PAUSES, Side,
+    answers::Answers,
+    charge_for_trunk,
     clock::Follower,
     frame::{TrunkFrame, TunnelNumber},
     inbox::{ROOM_POLL, relays_window_bytes},
     pump::Pump,
     switch::Switch,
+    tether::Watchers,
 };
 
 type Accepts = BTreeMap<TunnelNumber, oneshot::Sender<Vec<LedgerTime>>>;
@@ -48,6 +51,8 @@ pub(super) struct Opener {
 #[derive(Default)]
 pub(super) struct Signs {
     pub reads: AtomicU64,
+    pub is_resting: watch::Sender<bool>,
+    /// Once it is cancelled, the trunk rests no more.
     pub exiting: CancellationToken,
 }
 
@@ -64,12 +69,18 @@ impl Opener {
         let end = self.switch.add(tunnel, &TrunkFrame::Open(tunnel, name.clone()), share, side)?;
         Ok((Box::new(end), accepted.await.map_err(|_| io::ErrorKind::ConnectionReset)?))
     }
+
+    /// Sends the answer that is being kept back, so that the owner tells its clock.
+    pub fn rouse(&self) {
+        self.switch.nudge();
+    }
 }
 
 /// The future carries the trunk until its link fails, or is `TimedOut` because the owner has gone silent.
 pub(super) fn begin(
     stream: Stream,
     mut follower: Follower,
+    watchers: Watchers,
     shares: Shares,
 ) -> (Opener, impl Future<Output = io::Result<Infallible>>) {
     let (switch, accepts) = (Switch::new(true), Arc::new(Mutex::new(Accepts::new())));
@@ -83,12 +94,15 @@ pub(super) fn begin(
     let mut pump = Pump::new(stream, switch.clone(), charge_for_trunk(&shares, 0));
     let carrying = async move {
         let (mut pause, mut silent_pauses, mut room_polls) = (pin!(sleep(PROBE_EVERY)), 0, None);
+        let (mut answers, mut due) = (Answers::default(), pin!(sleep(PROBE_EVERY)));
+        let (mut exiting, mut is_exiting) = (pin!(signs.exiting.cancelled().fuse()), false);
         poll_fn(|context| {
-            let mut has_beaten = false;
+            let (now, was_resting, mut has_beaten) = (Instant::now(), answers.is_resting(), false);
             pump.receive(context, |frame| {
                 match frame {
                     TrunkFrame::Beat(reading) => {
                         follower.hear_beat(reading);
+                        answers.hear_beat(reading, now);
                         has_beaten = true;
                     }
                     TrunkFrame::Accept(tunnel, reading, times) => {
@@ -104,20 +118,6 @@ pub(super) fn begin(
                 Ok(())
             })?;
             signs.reads.store(pump.reads, Relaxed);
-            if has_beaten {
-                pump.shrink();
-                switch.put(&TrunkFrame::Heard);
-                pause.as_mut().reset(Instant::now() + PROBE_EVERY);
-                silent_pauses = 0;
-            }
-            while pause.poll_unpin(context).is_ready() {
-                pause.as_mut().reset(Instant::now() + PROBE_EVERY);
-                silent_pauses += 1;
-            }
-            // The first of them was no silence, since the next beat was not yet due.
-            if silent_pauses > SILENT_PAUSES {
-                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
-            }
             while let Some(polls) = room_polls.as_mut()
                 && polls.poll_tick(context).is_ready()
             {
@@ -125,7 +125,38 @@ pub(super) fn begin(
                 switch.widen();
             }
             switch.set_window(relays_window_bytes(&shares));
-            pump.poll_send(context)
+            is_exiting |= exiting.poll_unpin(context).is_ready();
+            let mut answer = |answers: &mut Answers| {
+                answers.take(now, &follower.clock).inspect(|_| follower.note_answer(now))
+            };
+            if answers.must_go(now, is_exiting || watchers.any()) {
+                answer(&mut answers).inspect(|frame| switch.put(frame));
+            }
+            let sent = pump.poll_send(context, now, || answer(&mut answers))?;
+            if let Some(at) = answers.due() {
+                if at != due.deadline() {
+                    due.as_mut().reset(at);
+                }
+                if due.poll_unpin(context).is_ready() {
+                    context.waker().wake_by_ref();
+                }
+            }
+            if answers.is_resting() != was_resting {
+                signs.is_resting.send_replace(!was_resting);
+            }
+            if has_beaten || was_resting && !answers.is_resting() {
+                pause.as_mut().reset(Instant::now() + PROBE_EVERY);
+                silent_pauses = 0;
+            }
+            while !answers.is_resting() && pause.poll_unpin(context).is_ready() {
+                pause.as_mut().reset(Instant::now() + PROBE_EVERY);
+                silent_pauses += 1;
+            }
+            // The first of them was no silence, since the next beat was not yet due.
+            if silent_pauses > SILENT_PAUSES {
+                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+            }
+            sent.map(Ok)
         })
         .await
     };

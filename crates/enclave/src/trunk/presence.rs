@@ -5,6 +5,9 @@
 //! only while a recent probe has been answered. A relay's reset of a tunnel comes ahead of any later answer.
 //!
 //! A request that has been read may wait too, so a front end asks its [`Relayer`] again before it runs a write.
+//!
+//! A relay whose trunk has [rested](super::answers) dates its answer on the owner's clock, as it does its writes' deadlines. So the
+//! request that ends a rest waits for no probe, and the rest is no absence.
 
 use std::{
     io,
@@ -21,8 +24,12 @@ use super::{
     inbox::{Ending, Inbox},
 };
 
-/// From one probe to the next.
+/// From one probe to the next, at most, unless the trunk rests.
 pub(super) const PAUSE: Duration = Duration::from_millis(500);
+/// The longest rest. Deadlines come sooner by 1/64 of it.
+pub(super) const REST: Duration = Duration::from_secs(8);
+/// A date that is further ahead than this shows that the owner's clock has stood still.
+const AHEAD: Duration = Duration::from_millis(250);
 /// From the sending of a probe. It is over before the relay would give a silent trunk up.
 pub(crate) const VALIDITY: Duration = PROBE_EVERY.saturating_mul(SILENT_PAUSES).saturating_sub(PAUSE);
 
@@ -48,18 +55,28 @@ impl Presence {
 
     /// The relay has answered the probe that was `sent` then.
     pub fn note_answer(&self, sent: Instant) {
-        self.wake(sent, Some(Vec::new()));
+        self.wake(|last| (sent, last.elapsed() >= VALIDITY), Some(Vec::new()));
+    }
+
+    /// The same after a rest, in an answer of this `date`. Returns when the relay is now known to have been there.
+    pub fn note_rest(&self, sent: Instant, date: Duration) -> Instant {
+        let now = Instant::now();
+        let is_ahead = date > now - self.began + AHEAD;
+        let probed = if is_ahead { sent } else { (self.began + date).clamp(sent, now) };
+        self.wake(|_| (probed, is_ahead || now - probed >= VALIDITY), Some(Vec::new()));
+        probed
     }
 
     pub fn end(&self) {
-        let probed = self.state.lock().probed;
-        self.wake(probed, None);
+        self.wake(|last| (last, false), None);
     }
 
-    fn wake(&self, probed: Instant, waiting: Option<Vec<Waker>>) {
+    /// `judge` is given the last proof's time. It gives the next, and whether the relay has been absent.
+    fn wake(&self, judge: impl FnOnce(Instant) -> (Instant, bool), waiting: Option<Vec<Waker>>) {
         let before = {
             let state = &mut *self.state.lock();
-            let absences = state.absences + u64::from(state.probed.elapsed() >= VALIDITY);
+            let (probed, was_absent) = judge(state.probed);
+            let absences = state.absences + u64::from(was_absent);
             std::mem::replace(state, State { probed, absences, waiting })
         };
         before.waiting.into_iter().flatten().for_each(Waker::wake);
@@ -96,12 +113,12 @@ impl Relayer {
         Self { presence, inbox, absences }
     }
 
-    /// When this host's clock shows what the relay has had from [`OwnersClock::at`](super::OwnersClock::at).
+    /// When this host's clock shows what the relay has had from [`Tether::on_owners_clock`](super::Tether::on_owners_clock).
     pub fn moment(&self, reading: Duration) -> Instant {
         self.presence.began + reading
     }
 
-    /// Whether it has been heard throughout the tunnel's life, and has not given it up. Otherwise a request on it may be of any age.
+    /// Whether it has been heard throughout the tunnel's life, rests apart, and has not given it up. Otherwise a request on it may be of any age.
     pub fn has_stayed(&self) -> bool {
         self.absences_if_waiting() == Some(self.absences)
     }

@@ -9,10 +9,14 @@ use std::{
 };
 
 use keelbox_shares::Charge;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    time::Instant,
+};
 
 use super::{
     frame::{TrunkFrame, TunnelNumber},
+    presence::PAUSE,
     switch::Switch,
 };
 
@@ -39,8 +43,11 @@ pub(super) struct Pump<S> {
     written_bytes: usize,
     is_flushed: bool,
     charge: Charge,
+    shrunk: Instant,
     /// How many reads have brought anything.
     pub reads: u64,
+    /// How often a tunnel's bytes have come.
+    pub deliveries: u64,
     /// The other end has shut its side down, and may still be reading.
     pub is_closed: bool,
 }
@@ -58,7 +65,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Pump<S> {
             written_bytes: 0,
             is_flushed: false,
             charge,
+            shrunk: Instant::now(),
             reads: 0,
+            deliveries: 0,
             is_closed: false,
         }
     }
@@ -114,6 +123,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Pump<S> {
                 (tunnel, len) => {
                     let (own, rest) = bytes.split_at(len.min(bytes.len()));
                     self.switch.deliver(tunnel, own);
+                    self.deliveries += 1;
                     self.arriving.1 -= own.len();
                     rest
                 }
@@ -122,8 +132,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Pump<S> {
         Ok(bytes)
     }
 
-    /// Sends what the link has room for. Ready only with an error.
-    pub fn poll_send<T>(&mut self, context: &mut Context) -> Poll<io::Result<T>> {
+    /// Sends what the link has room for. Each write takes the `rider` along, if there is one. Ready only with an error.
+    pub fn poll_send<T>(
+        &mut self,
+        context: &mut Context,
+        now: Instant,
+        mut rider: impl FnMut() -> Option<TrunkFrame>,
+    ) -> Poll<io::Result<T>> {
+        if self.is_flushed && now >= self.shrunk + PAUSE {
+            self.shrink(now);
+        }
         for _ in 0..TURN_READS / 4 {
             while self.written_bytes < self.write.len() {
                 match ready!(
@@ -139,6 +157,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Pump<S> {
                 (self.written_bytes, self.is_flushed) = (0, true);
             }
             let batch_bytes = ready!(self.switch.poll_take(&mut self.write, context));
+            rider().inspect(|frame| frame.put(&mut self.write));
             self.charge.force(IDLE_BYTES + batch_bytes + self.write.capacity());
             self.is_flushed = false;
         }
@@ -146,12 +165,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Pump<S> {
         Poll::Pending
     }
 
-    /// Gives back the memory of a burst. It is for each beat.
-    pub fn shrink(&mut self) {
-        if self.is_flushed {
-            self.write = Vec::new();
-            self.switch.shrink();
-        }
+    /// Gives back the memory of a burst.
+    fn shrink(&mut self, now: Instant) {
+        (self.write, self.shrunk) = (Vec::new(), now);
+        self.switch.shrink();
+        self.charge.force(IDLE_BYTES);
     }
 }
 

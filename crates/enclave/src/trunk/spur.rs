@@ -21,7 +21,12 @@ use tokio::time::{Instant, sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
-    OwnersClock, Relayer, Side, clock::Follower, far::FarEnd, frame::TrunkFrame, inbox::WINDOW_BYTES, near,
+    Relayer, Tether,
+    clock::{Follower, OwnersClock},
+    far::{Answered, FarEnd},
+    frame::TrunkFrame,
+    near,
+    tether::Watchers,
 };
 
 /// How long the last answers may take once the way to the owner has closed, as it does at a relay that is stopping.
@@ -31,7 +36,8 @@ const ABSENCE_LIMIT: Duration = Duration::from_secs(60);
 
 /// The near end of a spur. Its tunnels keep it open.
 pub struct Spur {
-    pub clock: OwnersClock,
+    clock: OwnersClock,
+    watchers: Watchers,
     name: TenantName,
     share: Share,
     opener: near::Opener,
@@ -42,17 +48,17 @@ impl Spur {
     /// On a `stream` whose far end is about to [serve](serve_spur) it.
     pub fn begin(stream: Stream, shares: &Shares, name: &TenantName) -> Arc<Self> {
         let follower = Follower::new(Instant::now(), Thaw::default());
-        let clock = follower.clock.clone();
-        let (opener, carrying) = near::begin(stream, follower, shares.clone());
+        let (clock, watchers) = (follower.clock.clone(), Watchers::default());
+        let (opener, carrying) = near::begin(stream, follower, watchers.clone(), shares.clone());
         let ending = opener.signs.exiting.clone().drop_guard();
         let task = AbortOnDropHandle::new(tokio::spawn(carrying.map(move |_| drop(ending))));
-        Arc::new(Self { clock, name: name.clone(), share: shares.of(name.as_str()), opener, task })
+        Arc::new(Self { clock, watchers, name: name.clone(), share: shares.of(name.as_str()), opener, task })
     }
 
     /// A tunnel that the owner has accepted.
-    pub async fn open(self: &Arc<Self>) -> io::Result<Stream> {
-        let side = Side::Relay { _keeps_open: self.clone() };
-        Ok(self.opener.open(&self.name, &self.share, side).await?.0)
+    pub async fn open(self: &Arc<Self>) -> io::Result<(Stream, Tether)> {
+        let (tether, side) = Tether::new(&self.clock, &self.watchers, self.clone());
+        Ok((self.opener.open(&self.name, &self.share, side).await?.0, tether))
     }
 
     /// Cancelled once it is to get no more tunnels. Those that it has may still be getting answers.
@@ -60,9 +66,22 @@ impl Spur {
         &self.opener.signs.exiting
     }
 
-    /// It changes whenever the owner is heard, which is at least twice a second.
+    /// It changes whenever the owner is heard, which is at least twice a second unless the spur rests.
     pub fn reads(&self) -> u64 {
         self.opener.signs.reads.load(Relaxed)
+    }
+
+    /// It does while no tunnel awaits anything, unless it is ending.
+    pub fn is_resting(&self) -> bool {
+        *self.opener.signs.is_resting.borrow()
+    }
+
+    /// Returns once a rest has ended, or at once if there is none.
+    pub async fn rested(&self) {
+        let mut is_resting = self.opener.signs.is_resting.subscribe();
+        if *is_resting.borrow_and_update() {
+            is_resting.changed().await.expect("this holds the sender");
+        }
     }
 
     /// Breaks all its tunnels.
@@ -83,11 +102,13 @@ pub async fn serve_spur(
     poll_fn(|context| {
         if !is_closed {
             match end.receive(context, |_| (share.clone(), Vec::new()), &mut pass_on) {
-                Ok(false) => {}
-                Ok(true) => {
+                Ok(Answered::No) => {}
+                Ok(answered) => {
                     limit.as_mut().reset(Instant::now() + ABSENCE_LIMIT);
-                    // It changes nothing. But a relay in between doubts an owner that lets the near end have the last word.
-                    end.switch.put(&TrunkFrame::Window(WINDOW_BYTES));
+                    // A relay in between doubts an owner that lets the near end have the last word.
+                    if answered == Answered::Alone {
+                        end.nudge();
+                    }
                 }
                 Err(_) if end.pump.is_closed => {
                     is_closed = true;

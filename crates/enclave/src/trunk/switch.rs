@@ -156,6 +156,12 @@ impl Switch {
         inboxes.iter().flatten().for_each(|(tunnel, inbox)| drop(self.settle(*tunnel, inbox, &work)));
     }
 
+    /// Sends a frame that changes nothing.
+    pub fn nudge(&self) {
+        let frame = || TrunkFrame::Window(self.window_bytes.load(Relaxed));
+        self.change(|state| state.inboxes.is_some().then(|| state.outbox.put(&frame())));
+    }
+
     pub fn set_window(&self, bytes: usize) {
         if self.window_bytes.load(Relaxed) != bytes {
             self.window_bytes.store(bytes, Relaxed);

@@ -209,6 +209,11 @@ impl Conversation {
         !self.profile.subscriptions.is_empty()
     }
 
+    /// Whether its client would wait in vain if the owner were gone.
+    pub fn awaits_owner(&self) -> bool {
+        !self.asked.is_empty() || self.is_subscribed() || !matches!(self.stage, Stage::Open)
+    }
+
     /// Whether it may have requests that no owner has been given.
     pub fn has_unsent(&self) -> bool {
         self.exchange.sent < self.asked.len() || self.inbox.has_requests()

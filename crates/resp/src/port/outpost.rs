@@ -172,7 +172,7 @@ impl Outpost {
                 let assurance =
                     if is_confirmed(attached) { Assurance::HandedOn } else { Assurance::Read(None) };
                 let login = async {
-                    let way = (spur.open().await?, None, spur.clock.clone());
+                    let way = spur.open().await.map(|(stream, tether)| (stream, None, tether))?;
                     Link::log_in(way, ticket, self.port.tenant.clone(), given, assurance, &self.port.levels)
                         .await
                 };

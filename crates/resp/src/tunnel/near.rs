@@ -8,7 +8,7 @@ use std::{
 
 use bytes::{Buf, Bytes, BytesMut};
 use keelbox_chain::{Head, Owner, TenantName};
-use keelbox_enclave::{Charge, Error, OwnersClock, Traffic};
+use keelbox_enclave::{Charge, Error, Tether, Traffic};
 use keelbox_machine::{
     Stream,
     level::{Level, Levels},
@@ -26,12 +26,12 @@ use crate::{
 
 /// A tunnel on which an owner has accepted the client.
 pub struct Link {
-    /// Only a host knows it by name. A lane lacks its clock too.
+    /// Only a host knows it by name. A lane lacks its tether too.
     pub owner: Option<Owner>,
     /// Whom it named as it left.
     pub heir: Option<Head>,
     wire: Wire,
-    clock: Option<OwnersClock>,
+    tether: Option<Tether>,
     /// The batch that is being sent.
     order: Option<Order>,
     /// How much the owner has been sent of that, or of a draft.
@@ -64,14 +64,14 @@ struct Position {
 impl Link {
     /// The inner error is the owner's own.
     pub async fn log_in(
-        (stream, owner, clock): (Stream, Option<Owner>, OwnersClock),
+        (stream, owner, tether): (Stream, Option<Owner>, Tether),
         ticket: Option<Ticket>,
         name: TenantName,
         secret: Bytes,
         assurance: crate::search::Assurance,
         levels: &Levels,
     ) -> io::Result<Result<Box<Self>, Error>> {
-        let mut link = Self::new(Wire::new(stream), owner, Some(clock));
+        let mut link = Self::new(Wire::new(stream), owner, Some(tether));
         link.wire.put(&Login { ticket, name, secret, assurance });
         link.wants_footing = ticket.map(|_| levels.clone());
         let has_asked = link.ask_for_footing();
@@ -102,12 +102,12 @@ impl Link {
         is_due
     }
 
-    fn new(wire: Wire, owner: Option<Owner>, clock: Option<OwnersClock>) -> Box<Self> {
+    fn new(wire: Wire, owner: Option<Owner>, tether: Option<Tether>) -> Box<Self> {
         Box::new(Self {
             owner,
             heir: None,
             wire,
-            clock,
+            tether,
             order: None,
             position: Position::default(),
             rest: Default::default(),
@@ -137,6 +137,11 @@ impl Link {
 
     pub fn takes_orders(&mut self) -> bool {
         self.encode_order() && self.has_room()
+    }
+
+    /// Whether the way to the owner is stalled, for a client that has had no answer `since` then.
+    pub fn is_stalled(&self, since: Instant, now: Instant) -> bool {
+        self.tether.as_ref().is_some_and(|tether| tether.is_stalled(since, now))
     }
 
     /// An owner that has been asked for a footing can read one.
@@ -209,7 +214,10 @@ impl Link {
         if let Some(envelope) = envelope {
             self.wire.put(&self.envelopes.frame(*envelope, range.len()));
         }
-        let deadline = self.clock.as_ref().map_or_else(|| *deadline - Instant::now(), |it| it.at(*deadline));
+        let deadline = self
+            .tether
+            .as_ref()
+            .map_or_else(|| *deadline - Instant::now(), |it| it.on_owners_clock(*deadline));
         self.wire.put(&ToOwner::Run {
             kind,
             dialect,
@@ -270,9 +278,15 @@ impl Link {
     }
 
     /// Says whether anything went. What the owner has sent before a failure is still to be read, and says how it ended.
-    pub fn send(&mut self, context: &mut Context) -> bool {
+    /// The tunnel rests unless it is within a batch, or its client `awaits` something.
+    pub fn send(&mut self, context: &mut Context, awaits: bool) -> bool {
         self.encode_order();
+        self.set_resting(!awaits && self.position.number.is_none() && self.wire.output.is_empty());
         self.wire.send(context).unwrap_or(false)
+    }
+
+    fn set_resting(&self, is_resting: bool) {
+        self.tether.iter().for_each(|tether| tether.set_resting(is_resting));
     }
 
     /// Whether the next answer has come, and is a footing.
@@ -359,6 +373,7 @@ impl Link {
 
     /// Returns once the owner has had the last bill.
     pub async fn close(mut self: Box<Self>) -> io::Result<u64> {
+        self.set_resting(false);
         self.encode_order();
         self.wire.send_all().await?;
         self.wire.stream.shutdown().await?;
@@ -367,6 +382,7 @@ impl Link {
 
     /// With what has been read from it behind the last answer.
     pub fn into_stream(self) -> (Stream, BytesMut) {
+        self.set_resting(false);
         (self.wire.stream, self.wire.input)
     }
 }

@@ -18,7 +18,9 @@ use crate::{
 
 /// Silences are counted in these, so that a pause of this process is none.
 const TICK: Duration = Duration::from_millis(100);
-/// An owner beats twice a second.
+/// While the spur rests, no silence counts, and a doubt is looked for only this often.
+const RESTING_TICK: Duration = Duration::from_secs(1);
+/// An owner beats twice a second, unless the spur rests.
 const SILENCE: Duration = Duration::from_millis(700);
 /// An owner that is in doubt, and has been silent for this long, is asked whether it is there. One that has been replaced then has
 /// no last answers to give.
@@ -49,9 +51,11 @@ struct Listener {
 
 impl Listener {
     async fn tick(&mut self) {
+        let _ = timeout(RESTING_TICK, self.spur.rested()).await;
         sleep(TICK).await;
         let is_silent = std::mem::replace(&mut self.reads, self.spur.reads()) == self.reads;
-        self.silence = if is_silent { self.silence + TICK } else { Duration::ZERO };
+        self.silence =
+            if is_silent && !self.spur.is_resting() { self.silence + TICK } else { Duration::ZERO };
     }
 
     /// Says whether the owner accepts a tunnel in time, which takes it no work.

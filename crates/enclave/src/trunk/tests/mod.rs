@@ -1,3 +1,5 @@
+mod rests;
+
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use futures::{FutureExt, future::BoxFuture};
@@ -116,9 +118,15 @@ impl Pair {
     }
 
     async fn open_with_relayer(&mut self, tenant: &str) -> (Stream, (Stream, Relayer)) {
+        let (near, _, far) = self.open_with_tether(tenant).await;
+        (near, far)
+    }
+
+    async fn open_with_tether(&mut self, tenant: &str) -> (Stream, Tether, (Stream, Relayer)) {
         let owner = Owner { host: "owner".parse().unwrap(), address: String::new(), run: RunId([1; 16]) };
-        let (near, _) = self.trunks.open(&owner, Service::FILES, &tenant.parse().unwrap()).await.unwrap();
-        (near, self.arrivals.recv().await.unwrap())
+        let opened = self.trunks.open(&owner, Service::FILES, &tenant.parse().unwrap()).await;
+        let (near, (_, tether, _)) = opened.unwrap();
+        (near, tether, self.arrivals.recv().await.unwrap())
     }
 }
 

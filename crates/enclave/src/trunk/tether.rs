@@ -1,0 +1,84 @@
+//! What a front end has of its tunnel's trunk, at the relay.
+//!
+//! A tunnel **watches** its owner until its front end says that it rests. While any does, each end of the trunk hears the other
+//! twice a second. Only a tunnel whose writes carry deadlines on the owner's clock may rest.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use tokio::time::Instant;
+
+use super::{Side, clock::OwnersClock, presence::PAUSE};
+
+/// Counts the tunnels of one trunk that watch its owner. Cheap to clone.
+#[derive(Clone, Default)]
+pub(super) struct Watchers(Arc<AtomicUsize>);
+
+impl Watchers {
+    pub fn any(&self) -> bool {
+        self.0.load(Relaxed) > 0
+    }
+}
+
+struct Watcher {
+    all: Watchers,
+    is_resting: AtomicBool,
+}
+
+impl Watcher {
+    fn set_resting(&self, is_resting: bool) {
+        match (self.is_resting.swap(is_resting, Relaxed), is_resting) {
+            (false, true) => _ = self.all.0.fetch_sub(1, Relaxed),
+            (true, false) => _ = self.all.0.fetch_add(1, Relaxed),
+            _ => {}
+        }
+    }
+}
+
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        self.set_resting(true);
+    }
+}
+
+/// Dropping it changes nothing.
+pub struct Tether {
+    clock: OwnersClock,
+    watcher: Arc<Watcher>,
+}
+
+impl Tether {
+    /// For a new tunnel, with the side that its end must keep. That keeps the `trunk` open.
+    pub(super) fn new(
+        clock: &OwnersClock,
+        all: &Watchers,
+        trunk: impl Send + Sync + 'static,
+    ) -> (Self, Side) {
+        let watcher = Arc::new(Watcher { all: all.clone(), is_resting: true.into() });
+        watcher.set_resting(false);
+        let side = Side::Relay { _keeps_open: Box::new((trunk, watcher.clone())) };
+        (Self { clock: clock.clone(), watcher }, side)
+    }
+
+    /// What the owner's clock shows at least, once `moment` has come here. [`Relayer::moment`](super::Relayer::moment)
+    /// is its inverse.
+    pub fn on_owners_clock(&self, moment: Instant) -> Duration {
+        self.clock.at(moment)
+    }
+
+    /// Whether the trunk has missed two beats of the owner's, for a tunnel that has been watching `since` then. An owner that is only
+    /// busy or waiting for the ledger misses none.
+    pub fn is_stalled(&self, since: Instant, now: Instant) -> bool {
+        now > since + 2 * PAUSE && now > self.clock.heard() + 2 * PAUSE
+    }
+
+    /// A tunnel rests while its client awaits nothing of the owner. It must stop before the write that asks for something.
+    pub fn set_resting(&self, is_resting: bool) {
+        self.watcher.set_resting(is_resting);
+    }
+}
