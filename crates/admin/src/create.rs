@@ -344,6 +344,15 @@ impl Creator<'_, '_> {
                         );
                         continue;
                     }
+                    // A tenant that is recovered under its own name passes to no stranger.
+                    let is_source = |it: &&Head| new.source.as_ref().map(Head::tenant) == Some(it.tenant());
+                    if let Some(tombstone) = tombstone.as_ref().filter(|it| !is_source(it))
+                        && let Some(setback) = admin.hold_on_name(tombstone).await?
+                    {
+                        deadline.retry_after(setback).await?;
+                        head = admin.any_head(name).await?;
+                        continue;
+                    }
                     caller::require_present()?;
                     if let Some(tombstone) = &tombstone {
                         admin.of_ledger(admin.ledger.unbar(tombstone)).await??;

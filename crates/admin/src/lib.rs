@@ -226,7 +226,7 @@ impl Admin {
         Self { waived, ..self }
     }
 
-    /// With this, a new tenant may take the name of one that the ledger has lost.
+    /// With this, a new tenant may take the name of one that the ledger has lost, or that an archive takes for living.
     pub fn taking_lost_names(self, takes_lost_names: bool) -> Self {
         Self { takes_lost_names, ..self }
     }

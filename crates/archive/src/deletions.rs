@@ -1,4 +1,4 @@
-//! Hearing, between rounds and during them, of the tenants whose deletion waits for a point.
+//! Hearing, between rounds and during them, of the tenants whose deletion waits for a point, and of the names that wait for a note.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -47,5 +47,21 @@ pub(crate) async fn listen(
         };
         hear(join_all(links.values().map(ask)).await.into_iter().flatten().collect());
         sleep(PAUSE).await;
+    }
+}
+
+/// Keeps asking the ledger, and tells of each deletion that has newly come to wait for the archive's note.
+pub(crate) async fn listen_for_unnoted(
+    admin: &Admin,
+    registered: watch::Receiver<Option<ArchiveId>>,
+    hear: impl Fn(&Key),
+) -> Infallible {
+    let mut told = BTreeSet::new();
+    loop {
+        sleep(PAUSE).await;
+        let Some(archive) = *registered.borrow() else { continue };
+        let unnoted = admin.unnoted(admin.ledger_groups(), archive).await;
+        let before = std::mem::replace(&mut told, unnoted.into_iter().flatten().flatten().collect());
+        told.difference(&before).for_each(&hear);
     }
 }

@@ -395,6 +395,8 @@ pub enum Write {
     Muster(Starts, Vec<HostName>),
     /// From level 9 on.
     NoteInRegister(ArchiveId, Box<RegisterNote>),
+    /// From level 10 on. The archive has these tenants as deleted, and all that had their names before.
+    StrikeOff(ArchiveId, Vec<(TenantName, TenantId)>),
 }
 
 /// A forcing that a leader makes by itself, since a host has shown that the group has gone back.
@@ -528,6 +530,13 @@ pub enum Read {
     },
     /// From level 10 on. Only the cargo of `HeadWithCargo`, and none if that head is another tenant's.
     Cargo(TenantName, TenantId),
+    /// From level 10 on. A page of the deletions that an archive has yet to note, in the order of their names.
+    Unnoted {
+        archive: ArchiveId,
+        after: Option<TenantName>,
+    },
+    /// From level 10 on. The archives that have yet to note a deletion under this name.
+    ArchivesHolding(TenantName),
 }
 
 impl Read {
@@ -564,6 +573,8 @@ pub enum Answer {
     ArchiveRegister(Box<ArchiveRegister>),
     ShortHeads(ShortHeads),
     Cargo(Cargo),
+    Unnoted(Vec<(TenantName, TenantId)>),
+    Archives(Vec<ArchiveId>),
 }
 
 /// The two kinds of locked history, each with its own retention.

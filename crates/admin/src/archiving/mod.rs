@@ -1,6 +1,7 @@
 //! What an archiver asks of a fleet. An archiver's credential allows all of it, but for retiring an archive.
 
 pub(crate) mod register;
+mod unnoted;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -1,6 +1,9 @@
 //! What an archiver notes of the tenants that no host serves.
 
-use std::{collections::BTreeSet, sync::LazyLock};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::LazyLock,
+};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,7 +19,7 @@ use crate::{
 };
 
 impl Tended {
-    /// Notes the deletions and suspensions that no point tells of. The hosts say whom to ask the ledger about.
+    /// Notes the deletions and suspensions that no point tells of. The hosts say whom to ask the ledger about, and so do the names that wait.
     /// A reinstatement can undo a deletion, so a note is also taken back.
     pub(super) async fn note_fates(&mut self, shared: &Shared<'_>) -> Result<()> {
         let (entries, mut draft) = (&self.shard.entries, self.shard.draft());
@@ -28,7 +31,12 @@ impl Tended {
         // A recovery takes a name for the older tenant's until this note, so it must not wait once there is a newer one.
         let has_successor =
             |key: &Key| self.shard.named(&key.0).iter().any(|(other, _)| other != key && is_served(other));
+        let packs = &self.shard.packs;
+        let unnoted =
+            shared.heard.unnoted.iter().filter(|(name, _)| packs.archive.shard_of(name) == packs.shard);
+        let mut noted = BTreeMap::from_iter(unnoted.cloned());
         let is_in_doubt = |key: &&Key| match entries[*key].deleted_at {
+            None if noted.contains_key(&key.0) => true,
             Some(_) => is_served(key),
             None => !is_served(key) && !self.unknown.0.contains(key) || has_successor(key),
         };
@@ -43,13 +51,8 @@ impl Tended {
             !is_served(key) && (newest(by.tenant()) > newest(key.1) || by.is_deleted() && *have_all_answered)
         };
         let (mut unserved, refused) = (Vec::new(), OnceCell::new());
-        for (key, fate) in fates_within(
-            shared.fate_patience,
-            shared.admin,
-            entries.keys().filter(is_in_doubt).cloned().collect(),
-        )
-        .await?
-        {
+        let in_doubt = entries.keys().filter(is_in_doubt).cloned().collect();
+        for (key, fate) in fates_within(shared.fate_patience, shared.admin, in_doubt).await? {
             let is_deleted = match &fate {
                 Fate::Unknown(Some(head)) if is_replaced(&key, head) => {
                     !refused.get_or_try_init(|| shared.fleet.unserved()).await?.contains(&key)
@@ -60,15 +63,22 @@ impl Tended {
                 let deleted_at = is_deleted.then_some(shared.now);
                 draft.changes.insert(key.clone(), Some(Entry { deleted_at, ..entries[&key] }));
             }
+            if !is_deleted && !matches!(fate, Fate::Alive(_)) {
+                noted.remove(&key.0);
+            }
             match fate {
                 Fate::Alive(head) if !is_served(&key) => unserved.push((key, head)),
                 Fate::Unknown(None) => _ = self.unknown.0.insert(key),
                 _ => {}
             }
         }
-        if !draft.changes.is_empty() {
+        // Another writer may be about to commit a deleted tenant's first point, and is overtaken even by an empty draft.
+        if !draft.changes.is_empty()
+            || noted.iter().any(|(name, id)| !entries.contains_key(&(name.clone(), *id)))
+        {
             self.shard.commit(draft).await?;
         }
+        self.noted = Vec::from_iter(noted);
         Ok(self.note_suspensions(&unserved).await?)
     }
 

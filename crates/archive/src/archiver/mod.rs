@@ -127,8 +127,7 @@ impl<'a> Archiver<'a> {
         failures.into_iter().next().filter(|_| !is_registered).map_or(Ok(archiver), Err)
     }
 
-    /// Returns once the archive has the tenant as deleted. Until then, a recovery of the fleet would give its data to whoever
-    /// has the name next.
+    /// Returns once the archive has the tenant as deleted. Until then, its name is not free.
     pub async fn note_deletion(&mut self, tombstone: &Head) -> Result<()> {
         let key = (tombstone.descriptor().name.clone(), tombstone.tenant());
         let (shard, began) = (self.archive.shard_of(&key.0), Instant::now());
@@ -160,10 +159,12 @@ impl<'a> Archiver<'a> {
                 !std::mem::replace(awaited, names).is_empty() || !awaited.is_empty()
             });
         };
+        let wake = |(name, _): &Key| _ = tell.send_if_modified(|_| share.has(archive.shard_of(name)));
         let (admin, id) = (self.admin, self.id_for_hosts.subscribe());
         tokio::select! {
             biased;
-            never = deletions::listen(admin, id, hear) => match never {},
+            never = deletions::listen(admin, id.clone(), hear) => match never {},
+            never = deletions::listen_for_unnoted(admin, id, wake) => match never {},
             replaced = self.make_rounds(awaited, report) => replaced,
         }
     }

@@ -10,7 +10,7 @@ use keelbox_machine::level::Level;
 use tokio::time::timeout;
 
 use super::{Archiver, Round, Tended};
-use crate::{Archive, Fault, fleet::QUESTION};
+use crate::{Archive, Fault, fleet::QUESTION, format::Key};
 
 /// Marks a failure to tell the ledger.
 #[derive(Debug, thiserror::Error)]
@@ -68,6 +68,18 @@ impl Archiver<'_> {
         }
         registers.merged.archives.insert(id, new);
         Ok(registers)
+    }
+
+    /// The deletions in this archiver's shards that the ledger waits to hear of.
+    pub(super) async fn unnoted(&self, registers: &Registers, round: &mut Round) -> Vec<Key> {
+        let (groups, mut all) = (registers.heard.keys().copied().collect(), Vec::new());
+        for of_group in self.admin.unnoted(groups, self.archive.identity.id).await {
+            match of_group {
+                Ok(keys) => all.extend(keys.into_iter().filter(|(name, _)| self.tends(name))),
+                Err(failure) => round.failures.push(failure.context(Unheard)),
+            }
+        }
+        all
     }
 
     /// `read` is from the round's start to when the next is overdue. False if no group has registered the round.

@@ -12,7 +12,7 @@ use keelbox_enclave::admin::Mark;
 use keelbox_ledger_client::ArchiveId;
 use tokio::{sync::Semaphore, time::Instant};
 
-use super::{Archiver, Shared, Tended, has};
+use super::{Archiver, Shared, Tended, has, registration::Unheard};
 use crate::{
     Fault,
     copy::CALLS_AT_ONCE,
@@ -63,6 +63,8 @@ pub(super) struct Heard {
     pub at: u64,
     /// The living tenants that no host serves, if the round has found them all.
     pub unserved: Option<BTreeSet<Key>>,
+    /// The deleted tenants whose names wait for this archive's note.
+    pub unnoted: Vec<Key>,
 }
 
 impl Archiver<'_> {
@@ -130,7 +132,8 @@ impl Archiver<'_> {
             Ok(()) if mends => self.mended_at = Some(now),
             outcome => round.failures.extend(outcome.err()),
         }
-        Ok(Heard { registers, at: now, unserved })
+        let unnoted = self.unnoted(&registers, round).await;
+        Ok(Heard { registers, at: now, unserved, unnoted })
     }
 
     async fn keep_reserve(&mut self) -> Result<(), Fault> {
@@ -214,6 +217,7 @@ impl Archiver<'_> {
         if round.expiry.is_some() {
             self.shards.values_mut().for_each(|it| it.whole_at = None);
         }
+        let noted = Vec::from_iter(self.shards.values_mut().flat_map(|it| std::mem::take(&mut it.noted)));
         if self.is_put_back() {
             // Nothing more is said under this id.
             round.has_more = true;
@@ -222,7 +226,12 @@ impl Archiver<'_> {
         let overdue =
             self.admin.heard_time().saturating_add((OVERDUE.0 * every).max(OVERDUE.1).as_millis() as u64);
         // Nobody may rely on a point whose loss the ledger could not show.
-        if self.report_to_the_ledger(&heard.registers, now..=overdue, round).await && round.expiry.is_none() {
+        let is_heard = self.report_to_the_ledger(&heard.registers, now..=overdue, round).await;
+        if is_heard {
+            let freed = self.admin.strike_off(archive.identity.id, noted).await;
+            round.failures.extend(freed.context(Unheard).err());
+        }
+        if is_heard && round.expiry.is_none() {
             self.report_to_the_hosts(
                 archive.identity.id,
                 &served,

@@ -42,6 +42,8 @@ pub(super) struct Tended {
     pub unknown: (BTreeSet<Key>, u64),
     /// Living tenants that no host serves. Each has its owner, and whether the archive was last seen to have it as suspended.
     pub unserved: BTreeMap<Key, (HostName, bool)>,
+    /// The deletions that this round has seen noted, and that the ledger waits to hear of.
+    pub noted: Vec<Key>,
 }
 
 /// What all the shards of one round share.
@@ -71,6 +73,7 @@ impl Tended {
             coverage: Coverage::default(),
             unknown: Default::default(),
             unserved: BTreeMap::new(),
+            noted: Vec::new(),
         }
     }
 

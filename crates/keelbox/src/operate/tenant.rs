@@ -47,7 +47,7 @@ pub enum Command {
         /// The same, with a file that keeps the secret in place of a key
         #[arg(long, value_name = "FILE")]
         attempts: Option<PathBuf>,
-        /// Take the name even if it is that of a tenant which the ledger has lost
+        /// Take the name even if it is that of a tenant which the ledger has lost, or an archive takes for living
         #[arg(long)]
         force: bool,
         #[command(flatten)]

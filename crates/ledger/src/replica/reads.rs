@@ -25,6 +25,10 @@ pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
         Read::HasOrigin(mark) => Answer::Flag(state.has_origin(mark)),
         Read::ArchiveBook => Answer::ArchiveBook(Box::new(state.stored.archives.clone())),
         Read::ArchiveRegister => Answer::ArchiveRegister(Box::new(state.stored.register.clone())),
+        Read::Unnoted { archive, after } => {
+            Answer::Unnoted(state.stored.unnoted.page(archive, after.as_ref()))
+        }
+        Read::ArchivesHolding(name) => Answer::Archives(state.stored.unnoted.holding(&name)),
         Read::HostBook => Answer::HostBook(Box::new(state.stored.hosts.clone())),
         Read::Head(name) => Answer::Head(state.head(&name).cloned()),
         Read::HeadWithCargo(name) => {

@@ -29,7 +29,7 @@ use forcing::{Forced, Rewinds};
 use keelbox_chain::{
     Digest, FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName, Version,
 };
-use keelbox_ledger_client::{ArchiveBook, ArchiveRegister, Builds, Forcing, HostBook, Reading};
+use keelbox_ledger_client::{ArchiveBook, ArchiveRegister, Builds, Forcing, HostBook, Reading, Unnoted};
 use keelbox_machine::{
     level::Level,
     planted::{self, Bug},
@@ -140,6 +140,9 @@ pub(crate) struct Stored {
     pub rewinds: Rewinds,
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub register: ArchiveRegister,
+    /// Empty before level 10.
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub unnoted: Unnoted,
 }
 
 impl Stored {
@@ -392,7 +395,15 @@ impl State {
                 self.stored.archives.note(*archive, note);
                 Answer::Flag(true)
             }
-            Write::NoteInRegister(archive, note) => Answer::Flag(self.stored.register.note(*archive, note)),
+            Write::NoteInRegister(archive, note) => {
+                let is_taken = self.stored.register.note(*archive, note);
+                self.stored.unnoted.keep_to(&self.stored.register);
+                Answer::Flag(is_taken)
+            }
+            Write::StrikeOff(archive, noted) => {
+                self.stored.unnoted.strike_off(*archive, noted);
+                Answer::Flag(true)
+            }
             Write::Enrol(hosts) => {
                 self.stored.hosts.enrolled.extend(hosts.iter().cloned());
                 Answer::Flag(true)
@@ -459,6 +470,12 @@ impl State {
             Some(_) => *inherited = *last,
         }
         self.stored.level = self.stored.level.max(record.level());
+        if record.fence().is_some() && self.stored.level >= Level::TEN {
+            let Stored { chains, register, unnoted, .. } = &mut self.stored;
+            if chains[place].head.is_deleted() {
+                unnoted.add(register, &chains[place].head);
+            }
+        }
         let tier = Tier::of(record) as usize;
         self.stored.chains[place].open[tier].push(record.clone());
         self.stored.catalogues[tier].add(self.stored.age, record.bytes().len());

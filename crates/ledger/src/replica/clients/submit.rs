@@ -155,6 +155,9 @@ impl Connection<'_> {
                 let may_archive = role == Role::Archiver && !matches!(**note, RegisterNote::Retire(_));
                 (may_archive || role.may(Power::Operate)) && note.is_well_formed()
             }
+            (role, Op::Write(Write::StrikeOff(_, noted))) => {
+                (role == Role::Archiver || role.may(Power::Operate)) && noted.len() <= MAX_PAGE_HEADS
+            }
             (_, Op::Read(Read::ShortHead(_, known) | Read::ShortHeads { known, .. }))
                 if known.len() > MAX_PAGE_HEADS =>
             {
@@ -176,6 +179,7 @@ impl Connection<'_> {
                     | Read::HasChain(_)
                     | Read::ArchiveBook
                     | Read::ArchiveRegister
+                    | Read::Unnoted { .. }
                     | Read::HostSilence(_)
                     | Read::Heads { .. }
                     | Read::Hosts { mine: None, .. },
