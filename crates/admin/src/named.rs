@@ -3,16 +3,13 @@
 //! A name passes to a stranger once its tenant is deleted. So an order resolves a name once, and each later step and try
 //! names the head that it found, and with it the id.
 
-use std::{fmt, time::Duration};
+use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
 use keelbox_chain::{Head, TenantId, TenantName};
 use keelbox_seal::Power;
 
 use crate::{Admin, Code, Coded};
-
-/// For so long after a name has been used again, an order that erases may be a repeat of one for the tenant before.
-const REPEATS_LAST: Duration = Duration::from_secs(86_400);
 
 /// The tenant with this id, or without one whichever has the name now.
 #[derive(Clone, Debug)]
@@ -47,6 +44,10 @@ impl fmt::Display for Named {
 
 pub(crate) fn name_reused(name: &TenantName) -> Coded {
     Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted, and its name reused"))
+}
+
+pub(crate) fn had_the_name(earlier: TenantId) -> String {
+    format!("an earlier tenant has had the name: {earlier}, which is deleted")
 }
 
 impl Admin {
@@ -86,20 +87,18 @@ impl Admin {
         Ok(head)
     }
 
-    /// Comes before an order that erases the tenant of `head`, and that has only named it.
-    pub async fn require_no_recent_namesake(&self, head: &Head) -> Result<()> {
+    /// Comes before an order that erases the tenant of `head`, and that has only named it. It may be the repeat of one for an
+    /// earlier tenant, however long ago that was deleted.
+    pub async fn require_no_namesake(&self, head: &Head) -> Result<()> {
         let (name, id) = (&head.descriptor().name, head.tenant());
-        // The ledger does not date a deletion, but the next tenant's creation is later.
-        let age = id.created_after(u64::MAX).map(|created| self.heard_time().saturating_sub(created));
-        if age.is_some_and(|millis| Duration::from_millis(millis) < REPEATS_LAST)
-            && let Some(earlier) = self.earlier_named(name).await?.last()
-        {
-            bail!(Code::Refused.saying(format!(
-                "nothing has changed, since the name {name} was given to another tenant within the last day. The earlier one, \
-                 {earlier}, is deleted, and the new one is {id}. Say which you mean with --id, or `id` in the API"
-            )));
-        }
-        Ok(())
+        let doubt = match self.earlier_named(name).await?.last() {
+            Some(earlier) => Some(had_the_name(*earlier)),
+            None => Box::pin(self.lost_namesake(head)).await?,
+        };
+        let Some(doubt) = doubt else { return Ok(()) };
+        bail!(Code::Refused.saying(format!(
+            "nothing has changed, since {doubt}. The last {name} is {id}. Say which you mean with --id, or `id` in the API"
+        )))
     }
 
     /// Those that had the name before its last tenant, oldest first.

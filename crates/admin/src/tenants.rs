@@ -94,7 +94,7 @@ impl Admin {
         self.require(Power::Operate)?;
         let head = self.head_unless_succeeded(tenant).await?;
         if let Some(head) = head.as_ref().filter(|it| tenant.id.is_none() && !it.is_deleted()) {
-            self.require_no_recent_namesake(head).await?;
+            self.require_no_namesake(head).await?;
         }
         Ok(head)
     }

@@ -52,7 +52,7 @@ impl Admin {
         self.ledger.linked_for(self.ledger.group_of(name)) <= since.elapsed()
     }
 
-    async fn newest_forcing(&self, name: &TenantName) -> Result<ForceId> {
+    pub(super) async fn newest_forcing(&self, name: &TenantName) -> Result<ForceId> {
         Ok(self.of_ledger(self.ledger.roll(self.ledger.group_of(name), About::Nothing)).await?.newest)
     }
 

@@ -4,13 +4,13 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Error, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use keelbox_chain::{HostName, TenantId, TenantName};
+use keelbox_chain::{Head, HostName, TenantId, TenantName};
 use keelbox_enclave::admin::{Lost, require_free};
 use keelbox_ledger_client::{About, Account, ForceId, GroupStatus};
 use tokio::time::{Instant, sleep};
 
 use super::{LEDGER_WENT_BACK, NAMES_AT_ONCE};
-use crate::{Admin, Code, ORDER, QUESTION, ledger::forcings};
+use crate::{Admin, Code, ORDER, QUESTION, ledger::forcings, named::had_the_name};
 
 const RETRY: Duration = Duration::from_millis(200);
 
@@ -65,6 +65,25 @@ impl Admin {
             ))
         );
         Ok(accounts)
+    }
+
+    /// Why a tenant that the ledger has lost may have had the name of `head`, if one may. No tombstone returns under a living
+    /// name, so only its holders know of it.
+    pub(crate) async fn lost_namesake(&self, head: &Head) -> Result<Option<String>> {
+        let name = &head.descriptor().name;
+        if self.newest_forcing(name).await? == ForceId::default() {
+            return Ok(None);
+        }
+        let heard = self.of_ledger(self.ledger.hosts()).await?;
+        let places = self.with_hosts_known_to(self.places([].into_iter(), &heard)).await;
+        let answers = self.lost(&places, Some(std::slice::from_ref(name)), QUESTION).await;
+        let mut lost = answers.iter().flat_map(|it| &it.lost).map(|it| &it.head);
+        if let Some(earlier) = lost.find(|it| it.is_deleted() && it.tenant() != head.tenant()) {
+            return Ok(Some(had_the_name(earlier.tenant())));
+        }
+        let has_told = |host: &&HostName| answers.iter().any(|it| it.is_whole && it.place.host == **host);
+        let unheard = places.iter().map(|it| &it.host).find(|it| !has_told(it) && !self.waived.contains(it));
+        Ok(unheard.map(|host| format!("{LEDGER_WENT_BACK}, and {host} does not say who has had the name")))
     }
 
     /// One that `host` has last reported, and that the ledger still lacks.

@@ -189,7 +189,7 @@ async fn forget(fleet: &Fleet, archive: &Archive, name: &TenantName, id: Option<
         if id.is_some() { id } else { shard.namesakes(name, in_fleet.as_ref().map(Head::tenant)).only()? };
     // This may be the repeat of an erasure that has left only the name's next tenant.
     if let (None, Some(_), Some((admin, _)), Some(head)) = (id, meant, &asked, &in_fleet) {
-        admin.require_no_recent_namesake(head).await?;
+        admin.require_no_namesake(head).await?;
     }
     let forgotten = waiting(format!("erasing {name}"), archive.forget(name, meant)).await?;
     ensure!(
