@@ -4,9 +4,10 @@
 
 use std::{collections::BTreeSet, sync::LazyLock};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use keelbox_chain::{Head, HostName};
 use keelbox_enclave::admin::{Order, Outcome};
+use keelbox_machine::level::Level;
 use keelbox_seal::{Boxes, KeyBox, RecoveryKey};
 use parking_lot::Mutex;
 
@@ -69,6 +70,10 @@ impl Admin {
         match self.order(place, Order::Borrow(head.clone(), None), ORDER).await {
             Err(Failure::Declined(..)) => {}
             outcome => return Ok(outcome.map(drop)?),
+        }
+        if self.allows(Level::TEN) {
+            let is_noted = self.of_ledger(self.ledger.note_loan(place.host.clone(), head.into())).await??;
+            ensure!(is_noted, "{} is revoked, and is lent no key", place.host);
         }
         let lent = match self.recovery_key().zip(self.node.recipient(&place.host)) {
             Some((recovery, to)) => {

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::members::Members;
 use crate::{
     About, Account, ArchiveBook, ArchiveId, ArchiveNote, ArchiveRegister, Billed, Build, Cargo, DrainTurn,
-    ForceId, Forcing, HostBook, Inventory, Landmark, LedgerTime, Order, Reading, RegisterNote, Roll,
+    ForceId, Forcing, HostBook, Inventory, Landmark, LedgerTime, LentKey, Order, Reading, RegisterNote, Roll,
     ShortHeads, StartId, Starts, directory::Whereabouts,
 };
 
@@ -397,6 +397,8 @@ pub enum Write {
     NoteInRegister(ArchiveId, Box<RegisterNote>),
     /// From level 10 on. The archive has these tenants as deleted, and all that had their names before.
     StrikeOff(ArchiveId, Vec<(TenantName, TenantId)>),
+    /// From level 10 on. This host is about to be lent that key. It does nothing if the host is revoked.
+    NoteLoan(HostName, LentKey),
 }
 
 /// A forcing that a leader makes by itself, since a host has shown that the group has gone back.
@@ -537,6 +539,11 @@ pub enum Read {
     },
     /// From level 10 on. The archives that have yet to note a deletion under this name.
     ArchivesHolding(TenantName),
+    /// From level 10 on. A page of the keys that this host has been lent.
+    LentKeys {
+        host: HostName,
+        after: Option<LentKey>,
+    },
 }
 
 impl Read {
@@ -575,6 +582,7 @@ pub enum Answer {
     Cargo(Cargo),
     Unnoted(Vec<(TenantName, TenantId)>),
     Archives(Vec<ArchiveId>),
+    LentKeys(Vec<LentKey>),
 }
 
 /// The two kinds of locked history, each with its own retention.

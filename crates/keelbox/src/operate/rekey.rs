@@ -13,9 +13,6 @@ use crate::output::say;
 /// Each stands still for one fence.
 const REKEYS_AT_ONCE: usize = 16;
 const SECRETS_ADVICE: &str = "`keelbox tenant rotate-secret` and `keelbox tenant credential` replace them";
-/// No fence records a loan.
-const LOANS: &str = "A host is also lent a key to clone, recover, restore or change a tenant that it does not hold. \
-                     Rekey those by name.";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -52,10 +49,18 @@ fn say_who_has(head: &Head) {
 
 async fn rekey_exposed(admin: &Admin) -> Result<()> {
     admin.require_level(Level::TEN).await?;
-    let mut heads = admin.heads().await?;
-    heads.retain(|it| !it.is_deleted() && admin.is_exposed(it));
+    let heads = admin.exposed().await?;
+    rekey_all(admin, &heads).await?;
+    say!("No tenant's newest key is open to a revoked host, or to every host.");
+    if !heads.is_empty() {
+        say!("A host that had an old key knows that tenant's secrets. If one has leaked, {SECRETS_ADVICE}.");
+    }
+    Ok(())
+}
+
+async fn rekey_all(admin: &Admin, heads: &[Head]) -> Result<()> {
     let rekey = async |head: &Head| (head.descriptor().name.clone(), admin.rekey(head).await);
-    let (mut outcomes, mut failed) = (stream::iter(&heads).map(rekey).buffer_unordered(REKEYS_AT_ONCE), 0);
+    let (mut outcomes, mut failed) = (stream::iter(heads).map(rekey).buffer_unordered(REKEYS_AT_ONCE), 0);
     while let Some((name, outcome)) = outcomes.next().await {
         match outcome {
             Ok(head) => say_who_has(&head),
@@ -70,22 +75,26 @@ async fn rekey_exposed(admin: &Admin) -> Result<()> {
         "{failed} of {} tenants are still exposed; it is safe to run this again",
         heads.len()
     );
-    say!("No tenant's newest key is open to a revoked holder, or to every host. {LOANS}");
-    if !heads.is_empty() {
-        say!("A host that had an old key knows that tenant's secrets. If one has leaked, {SECRETS_ADVICE}.");
-    }
     Ok(())
 }
 
 pub async fn after_revocation(admin: &Admin, host: &HostName) {
     let Ok(heads) = admin.known_to(host).await else {
-        return say!("The ledger does not say which tenants it has held. Run this again to list them.");
+        return say!(
+            "The ledger does not say which tenants it has had the keys of. Run this again to list them."
+        );
     };
     if !heads.is_empty() {
         say!("It has had the keys and secrets of these tenants:");
-        heads.iter().for_each(|it| say!("  {}", it.descriptor().name));
-        say!("Owners change those keys. `keelbox tenant rekey --exposed` sees to any that are left.");
+        heads.iter().for_each(|(it, _)| say!("  {}", it.descriptor().name));
+        let lent = Vec::from_iter(heads.into_iter().filter_map(|(head, is_lent)| is_lent.then_some(head)));
+        if let Err(error) = rekey_all(admin, &lent).await {
+            say!("{error:#}.");
+        }
+        say!(
+            "Owners change the keys that it has held. `keelbox tenant rekey --exposed` sees to any that are left."
+        );
     }
-    say!("It may know any tenant's secrets, since it saw each login that came through it. {LOANS}");
+    say!("It may know any tenant's secrets, since it saw each login that came through it.");
     say!("If it has leaked, replace the secrets of every tenant that may have used it: {SECRETS_ADVICE}.");
 }

@@ -29,6 +29,10 @@ pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
             Answer::Unnoted(state.stored.unnoted.page(archive, after.as_ref()))
         }
         Read::ArchivesHolding(name) => Answer::Archives(state.stored.unnoted.holding(&name)),
+        Read::LentKeys { host, after } => {
+            let all = state.stored.loans.get(&host).into_iter().flatten().copied();
+            Answer::LentKeys(all.filter(|key| Some(*key) > after).take(MAX_PAGE_HEADS).collect())
+        }
         Read::HostBook => Answer::HostBook(Box::new(state.stored.hosts.clone())),
         Read::Head(name) => Answer::Head(state.head(&name).cloned()),
         Read::HeadWithCargo(name) => {

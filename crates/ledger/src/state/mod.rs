@@ -29,7 +29,9 @@ use forcing::{Forced, Rewinds};
 use keelbox_chain::{
     Digest, FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName, Version,
 };
-use keelbox_ledger_client::{ArchiveBook, ArchiveRegister, Builds, Forcing, HostBook, Reading, Unnoted};
+use keelbox_ledger_client::{
+    ArchiveBook, ArchiveRegister, Builds, Forcing, HostBook, LentKey, Reading, Unnoted,
+};
 use keelbox_machine::{
     level::Level,
     planted::{self, Bug},
@@ -143,6 +145,8 @@ pub(crate) struct Stored {
     /// Empty before level 10.
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub unnoted: Unnoted,
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub loans: BTreeMap<HostName, BTreeSet<LentKey>>,
 }
 
 impl Stored {
@@ -402,6 +406,11 @@ impl State {
             }
             Write::StrikeOff(archive, noted) => {
                 self.stored.unnoted.strike_off(*archive, noted);
+                Answer::Flag(true)
+            }
+            Write::NoteLoan(host, _) if self.stored.revoked.contains(host) => Answer::Flag(false),
+            Write::NoteLoan(host, key) => {
+                self.stored.loans.entry(host.clone()).or_default().insert(*key);
                 Answer::Flag(true)
             }
             Write::Enrol(hosts) => {
