@@ -29,6 +29,16 @@ impl Admin {
         self.identity.ledger()
     }
 
+    /// With this, the administrator's file is from the very folder in which `init --new-ledger` drew the ledger's id.
+    pub fn having_drawn_ledger_id(self, drew_ledger_id: bool) -> Self {
+        Self { drew_ledger_id, ..self }
+    }
+
+    /// Without that, an earlier fleet may have had the id, though no archive or backup shows it.
+    pub fn drew_ledger_id(&self) -> bool {
+        self.drew_ledger_id
+    }
+
     /// Whether the ledger has said that this connection's own credential is revoked.
     pub fn is_revoked_credential(&self) -> bool {
         self.node.dismissal().is_cancelled()

@@ -2,18 +2,19 @@
 //!
 //! A backup file is [`MAGIC`], then the enclave's [`Piece`]s in the frames of a link. It holds only ciphertext
 //! and signed records, and the tenant's key signs its digest, so anybody can check it and nobody can read it.
+//! One from a fleet that was made with `--new-ledger` begins with [`MAGIC_2`] instead, and then its ledger's id and a digest of that.
 
 use std::io::ErrorKind;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use keelbox_chain::Head;
+use keelbox_chain::{Digest, Head};
 use keelbox_enclave::{
     Error,
     admin::{BACKUP_SERVICE, Piece, Tally},
 };
-use keelbox_machine::Stream;
+use keelbox_machine::{Stream, level::Level};
 use keelbox_region::Chunk;
-use keelbox_seal::Power;
+use keelbox_seal::{LedgerId, Power};
 use keelbox_wire::{Link, Receiver};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -23,6 +24,8 @@ use tokio::{
 use crate::{Admin, Named, Place};
 
 const MAGIC: &[u8; 17] = b"keelbox backup 1\n";
+/// From level 10 on.
+const MAGIC_2: &[u8; 17] = b"keelbox backup 2\n";
 
 /// Checks a backup's pieces as they go by.
 pub(crate) struct Check {
@@ -59,15 +62,27 @@ impl Check {
 pub struct Backup {
     pieces: Receiver<Piece>,
     check: Check,
+    ledger: Option<LedgerId>,
 }
 
 impl Backup {
     pub async fn open(mut file: Stream) -> Result<Self> {
         let mut magic = [0; MAGIC.len()];
-        let is_backup = file.read_exact(&mut magic).await.is_ok() && magic == *MAGIC;
+        let is_backup = file.read_exact(&mut magic).await.is_ok() && [MAGIC, MAGIC_2].contains(&&magic);
         ensure!(is_backup, "it is not a Keelbox backup, or is of a newer format");
+        let mut ledger = (magic == *MAGIC_2).then(LedgerId::default);
+        if let Some(LedgerId(id)) = &mut ledger {
+            let mut digest = Digest::ZERO;
+            let is_whole = file.read_exact(id).await.is_ok() && file.read_exact(&mut digest.0).await.is_ok();
+            ensure!(is_whole && digest == Digest::of(id), "its header is damaged");
+        }
         let (_, mut pieces) = Link::new(file).split::<(), Piece>();
-        Ok(Self { check: Check::start(&read(&mut pieces).await?)?, pieces })
+        Ok(Self { check: Check::start(&read(&mut pieces).await?)?, pieces, ledger })
+    }
+
+    /// That of the fleet in which it was taken, if it says.
+    pub fn ledger(&self) -> Option<LedgerId> {
+        self.ledger
     }
 
     /// The head of the tenant's chain when the backup was taken.
@@ -120,7 +135,11 @@ impl Admin {
         self.require(Power::Operate)?;
         let (mut piece, mut pieces) = self.start_backup(tenant.into()).await?;
         let mut check = Check::start(&piece)?;
-        file.write_all(MAGIC).await?;
+        let start = match self.ledger_id() {
+            ledger if ledger.is_first() || !self.allows(Level::TEN) => MAGIC.to_vec(),
+            LedgerId(id) => [&MAGIC_2[..], &id, &Digest::of(&id).0].concat(),
+        };
+        file.write_all(&start).await?;
         let (mut file, _) = Link::new(file).split::<Piece, ()>();
         let mut done = 0;
         loop {

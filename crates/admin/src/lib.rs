@@ -125,6 +125,7 @@ pub struct Admin {
     /// Hosts that the ledger had not heard from, and that did not answer when last asked about a name.
     absent: Mutex<BTreeSet<Place>>,
     takes_lost_names: bool,
+    drew_ledger_id: bool,
     keys: keys::Keys,
     /// Silent holders that a restore or a deletion need not hear.
     waived: Vec<HostName>,
@@ -207,6 +208,7 @@ impl Admin {
             tallies: tally::Tallies::default(),
             absent: Mutex::default(),
             takes_lost_names: false,
+            drew_ledger_id: false,
             keys: keys::Keys::default(),
             waived: Vec::new(),
             patience,

@@ -27,7 +27,7 @@ impl Archive {
     pub async fn shows_a_reused_ledger(&self, admin: &Admin, reported: &Reported) -> Result<bool> {
         let ledger = admin.ledger_id();
         if !self.has_met_ledger(ledger).await? {
-            return Ok(false);
+            return Ok(!admin.drew_ledger_id() && !admin.has_been_forced().await);
         }
         // The tenant may be from before this id, and the fleet's own archivers may have noted that.
         let is_own = !ledger.is_first()

@@ -14,6 +14,8 @@ use crate::{
 
 /// The line with the edition begins so. It is a comment, since 0.7.0 refuses a key that it does not know.
 const EDITION: &str = "# Edition of the fleet file: ";
+/// Likewise a comment.
+const DREW_LEDGER_ID: &str = "# `keelbox init --new-ledger` drew the ledger's id for this fleet.";
 
 /// How a command reaches a fleet, and as whom.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +37,9 @@ pub struct Access {
     /// Of the fleet file that `copies` is from.
     #[serde(skip)]
     pub edition: Edition,
+    /// False in a folder that was made from `authority.toml` alone, as for a lost fleet that is rebuilt under its old id.
+    #[serde(skip)]
+    pub drew_ledger_id: bool,
     /// Where it was read from. `ca.pem` lies beside it.
     #[serde(skip)]
     pub path: PathBuf,
@@ -56,17 +61,21 @@ impl Access {
         Ok(Self {
             path: std::path::absolute(path)?,
             edition: Edition(edition.unwrap_or(0)),
+            drew_ledger_id: source.text.lines().any(|line| line.trim() == DREW_LEDGER_ID),
             ..source.parse()?
         })
     }
 
     pub fn write(&self, path: &Path) -> Result<()> {
         let Peer { role, name } = &self.credential.peer;
-        let comment = format!(
+        let mut comment = format!(
             "Holds the private key of Keelbox {} {name}. Keep it private.\n{EDITION}{}",
             role.title(),
             self.edition.0
         );
+        if self.drew_ledger_id {
+            comment.extend(["\n", DREW_LEDGER_ID]);
+        }
         files::write_toml(path, &comment, self)
     }
 

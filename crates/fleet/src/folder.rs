@@ -223,6 +223,12 @@ impl FleetFolder {
         self.save(&Root::unapplied(authority, plan))
     }
 
+    /// After [`start_another_ledger`](Self::start_another_ledger) and [`apply`](Self::apply).
+    pub fn note_new_ledger(&self) -> Result<()> {
+        let path = self.admin_config();
+        Access { drew_ledger_id: true, ..Access::read(&path)? }.write(&path)
+    }
+
     /// Creates the fleet's keys, or keeps those that exist, and writes what `plan` changes.
     /// Returns the nodes that have new files.
     pub fn apply(&self, plan: &Plan) -> Result<Vec<HostName>> {
@@ -285,6 +291,7 @@ impl FleetFolder {
         files::write_public(&self.ca(), root.authority.ca_pem().as_bytes())?;
         files::remove(&self.unfinished_mark())?;
         let access = Self::access(&root, Peer::new(Role::Administrator, FIRST_LABEL));
+        let drew_ledger_id = found.as_ref().is_some_and(|it| it.drew_ledger_id);
         // An issued credential that has been put in the first one's place may be the last operator's.
         let found = found.map(|found| found.credential);
         let issued =
@@ -293,6 +300,7 @@ impl FleetFolder {
             credential: issued.unwrap_or(access.credential),
             copies: Some(plan.copies),
             edition,
+            drew_ledger_id,
             replicas: plan.replicas.clone(),
             hosts: plan.hosts.clone(),
             ..access
@@ -383,6 +391,7 @@ impl FleetFolder {
             credential: root.authority.identity(&Machine::os(), peer),
             copies: None,
             edition: Edition::default(),
+            drew_ledger_id: false,
             audits: None,
             ledger: root.plan.layout(),
             replicas: Vec::new(),

@@ -73,6 +73,9 @@ pub fn run(args: Args) -> Result<()> {
         folder.start_another_ledger(&plan)?;
     }
     let changed = folder.apply(&plan)?;
+    if args.new_ledger {
+        folder.note_new_ledger()?;
+    }
     let has_new_spares = folder.top_up_spares()?;
     let out = out.display();
     for name in &changed {

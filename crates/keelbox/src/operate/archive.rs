@@ -309,7 +309,8 @@ pub async fn during<T>(
 /// A fleet that was rebuilt under a lost one's id takes that one's bundles and credentials.
 pub fn reused_ledger() -> Coded {
     Code::Refused.saying(
-        "this fleet's ledger has a lost fleet's id, so that fleet's machines and credentials would work in it. Put \
+        "this fleet's ledger has a lost fleet's id, or was not made by `init --new-ledger` of this release and folder. \
+         A lost fleet's machines and credentials would work in a fleet with its id. Put \
          authority.toml in an empty folder, run `keelbox init FILE --out FOLDER --new-ledger`, and start its nodes on \
          empty disks. If this fleet must stay, and those are all gone for good, add --same-ledger to the command",
     )

@@ -138,7 +138,7 @@ pub fn connect_as(
 ) -> Result<Admin> {
     let (known, patience) = (access.hosts.iter().map(place_of).collect(), patience.min(MOST_PATIENCE));
     let admin = Admin::connect_via(via, MACHINE.clone(), credential, access.ledger.clone(), known, patience)?;
-    Ok(admin.with_copies(access.copies, access.edition))
+    Ok(admin.with_copies(access.copies, access.edition).having_drawn_ledger_id(access.drew_ledger_id))
 }
 
 fn place_of(host: &Node) -> Place {

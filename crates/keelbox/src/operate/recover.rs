@@ -92,7 +92,7 @@ pub async fn recover(
             at.is_none(),
             Code::Usage.saying(format!("{from} is a backup, which has only one version; leave out --at"))
         );
-        let head = backup::open(path).await?.head().clone();
+        let (head, ledger) = backup::open(path).await.map(|it| (it.head().clone(), it.ledger()))?;
         ensure!(
             head.descriptor().name == *name,
             Code::NoSuchTenant
@@ -103,8 +103,9 @@ pub async fn recover(
             Code::NoSuchTenant
                 .saying(format!("{from} is a backup of the {name} whose id is {}", head.tenant()))
         );
-        // A backup names no ledger. But an authority's first would have this chain, unless it has been rebuilt.
-        if !same_ledger && admin.ledger_id().is_first() && !admin.has_chain(name, head.tenant()).await? {
+        // Only a fleet whose id is new lacks the chain for a good cause.
+        let is_new = admin.drew_ledger_id() && ledger != Some(admin.ledger_id());
+        if !same_ledger && !is_new && !admin.has_chain(name, head.tenant()).await? {
             let cause = archive::reused_ledger();
             ensure!(
                 admin.has_been_forced().await,

@@ -159,7 +159,8 @@ async fn has_a_lost_ledgers_id(
     let archived = Vec::from_iter(shards.iter().flatten().flat_map(Shard::tenants));
     let is_own = |tenant: &Summary| heads.get(&tenant.name).is_some_and(|it| it.tenant() == tenant.id);
     if !archived.iter().any(is_own) {
-        return Ok(!archived.is_empty() && archive.has_met_ledger(admin.ledger_id()).await?);
+        let is_new = admin.drew_ledger_id() && !archive.has_met_ledger(admin.ledger_id()).await?;
+        return Ok(!archived.is_empty() && !is_new);
     }
     for tenant in archived.iter().filter(|it| it.deleted_at.is_none() && !is_own(it)) {
         if !admin.has_chain(&tenant.name, tenant.id).await? {
