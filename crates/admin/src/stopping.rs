@@ -10,6 +10,7 @@ use keelbox_enclave::{
     admin::{HostReport, ServedReport},
 };
 use keelbox_ledger_client::GroupStatus;
+use keelbox_machine::level::Level;
 
 use crate::Admin;
 
@@ -45,6 +46,18 @@ impl Admin {
         let mut heard = self.of_ledger(self.ledger.hosts()).await?;
         heard.retain(|it| it.ties.as_ref().is_some_and(|ties| ties.zone.as_deref() == Some(zone)));
         Ok(heard.into_iter().map(|it| it.owner.host).collect())
+    }
+
+    /// The running members that may be in this zone by their own word, each with its group.
+    pub async fn members_in(&self, zone: &str) -> BTreeSet<(usize, String)> {
+        let groups = if self.allows(Level::TEN) { self.ledger.status().await } else { Vec::new() };
+        let ask = async |(group, member): (&GroupStatus, usize)| {
+            let may_be = self.ledger.is_in_zone(group.group, member, zone).await != Some(false);
+            may_be.then(|| (group.group, group.replicas[member].0.clone()))
+        };
+        let running =
+            groups.iter().flat_map(|it| Vec::from_iter(it.answering().iter().map(|member| (it, member))));
+        join_all(Vec::from_iter(running.map(ask))).await.into_iter().flatten().collect()
     }
 
     /// The same for replicas. `stops` says whether one of them runs a group's member, given its name and address. Each such

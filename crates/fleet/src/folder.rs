@@ -367,7 +367,7 @@ impl FleetFolder {
         for (kind, node) in plan.nodes() {
             let (path, Some(&(old_kind, old))) = (self.unit(node), before.get(&node.name)) else { continue };
             let found = fs::read_to_string(&path).unwrap_or_default();
-            let written = [unit::text, unit::with_whole_program]
+            let written = [unit::text, unit::of_earlier_releases]
                 .map(|text| [text(old_kind, old), text(kind, node)])
                 .concat();
             let edited = unit::edited_line(&found, &written).map(|line| (line, "be lost"));
@@ -454,8 +454,7 @@ impl NodeFiles {
         if node.advertised(port::PEERS) != node.bound(port::PEERS) {
             arguments.extend(["--advertise".to_owned(), node.advertised(port::PEERS)]);
         }
-        let zone = node.zone.clone().filter(|_| kind == Kind::Host);
-        arguments.extend(zone.into_iter().flat_map(|zone| ["--zone".to_owned(), zone]));
+        arguments.extend(node.zone.iter().flat_map(|zone| ["--zone".to_owned(), zone.clone()]));
         arguments.extend(node.settings.arguments());
         arguments
     }

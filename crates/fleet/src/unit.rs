@@ -28,8 +28,12 @@ pub(crate) fn text(kind: Kind, node: &Node) -> String {
     of_node(kind, node, ENCLAVE, &format!("{hint}{RELOAD}"))
 }
 
-/// A replica's unit, and a host's as releases up to 0.9.0 wrote it.
-pub(crate) fn with_whole_program(kind: Kind, node: &Node) -> String {
+/// As releases up to 0.9.0 wrote it, which told no replica its zone.
+pub(crate) fn of_earlier_releases(kind: Kind, node: &Node) -> String {
+    with_whole_program(kind, &Node { zone: node.zone.clone().filter(|_| kind == Kind::Host), ..node.clone() })
+}
+
+fn with_whole_program(kind: Kind, node: &Node) -> String {
     of_node(kind, node, &format!("{KEELBOX} {}", kind.role()), "")
 }
 
@@ -91,7 +95,7 @@ WantedBy=multi-user.target
 }
 
 /// The first setting of `found` that none of the `written` units has, and which must therefore have been made by hand.
-/// Every earlier release's lines are among today's, or those of [`with_whole_program`].
+/// Every earlier release's lines are among today's, or those of [`of_earlier_releases`].
 pub(crate) fn edited_line<'a>(found: &'a str, written: &[String]) -> Option<&'a str> {
     let is_ours = |line: &str| written.iter().flat_map(|unit| unit.lines()).any(|ours| ours == line);
     found.lines().map(str::trim).find(|line| !line.starts_with(['#', ';']) && !is_ours(line))

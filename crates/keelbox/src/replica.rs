@@ -57,6 +57,9 @@ pub struct Args {
     /// Runs only this group, as a node that takes it from another does [default: those that its bundle leaves it]
     #[arg(long, value_name = "NUMBER")]
     group: Option<usize>,
+    /// The rack or site that this replica is in, for `keelbox can-stop --zone`
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
     /// How long anchors stay locked; a running ledger can only lengthen it [default: 1h]
     #[arg(long, value_name = "TIME", value_parser = keelbox_node::parse_time)]
     anchor_retention: Option<Duration>,
@@ -87,7 +90,7 @@ async fn serve(args: &Args) -> Result<()> {
         args.group.map_or(layout.address_of(me), |group| layout.address_in(group, me)).map(str::to_owned);
     let mut config = ReplicaConfig::new(bundle, &files.disk, peers);
     (config.advertise, config.via) = (args.advertise.clone().or(sealed), args.common.via());
-    config.group = args.group;
+    (config.group, config.zone) = (args.group, args.zone.as_ref().map(|zone| zone.trim().to_lowercase()));
     config.retention.anchors = args.anchor_retention.unwrap_or(config.retention.anchors);
     config.retention.fences = args.fence_retention.unwrap_or(config.retention.fences);
     config.volume_bytes = args.history_file_bytes.map_or(config.volume_bytes, NonZeroU64::get);

@@ -136,6 +136,14 @@ impl Client {
         join_all(Vec::from_iter((0..self.groups()).map(|group| self.machines_in(group)))).await
     }
 
+    /// From level 10 on. Whether the member says that it is in `zone`. `None` if it does not answer.
+    pub async fn is_in_zone(&self, group: usize, member: usize, zone: &str) -> Option<bool> {
+        match self.0.around.inquirer.ask((group, member), Inquiry::Zone, STATUS_DEADLINE).await? {
+            Finding::Zone(own) => Some(own.as_deref() == Some(zone)),
+            _ => None,
+        }
+    }
+
     /// The hosts that say that they cannot reach some members of `group`, each with those.
     pub async fn hosts_that_miss(&self, group: usize, asked: Members) -> BTreeMap<String, Members> {
         let ask = |member| self.0.around.inquirer.ask((group, member), Inquiry::Misses, STATUS_DEADLINE);

@@ -652,6 +652,8 @@ pub enum Inquiry {
         cursor: Option<Cursor>,
         until: Slot,
     },
+    /// From level 10 on. The zone that this replica was started in.
+    Zone,
 }
 
 /// An entry that a start of a replica has applied, and which is therefore committed.
@@ -697,6 +699,7 @@ pub enum Finding {
     StatusAndHearing(ReplicaStatus, Hearing),
     Misses(Vec<(String, Members)>),
     Applied(Applied),
+    Zone(Option<String>),
 }
 
 impl Finding {

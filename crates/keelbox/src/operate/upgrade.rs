@@ -94,7 +94,7 @@ pub async fn may_stop(admin: &Admin, access: &Access, name: &str) -> Result<Resu
 
 /// Whether all the zone's hosts and replicas can be stopped at once.
 async fn may_stop_zone(admin: &Admin, access: &Access, zone: &str) -> Result<Result<(), String>> {
-    // Only the file says which zone a replica is in.
+    // Only the file has the zone of a replica whose unit is from 0.9.0.
     if admin.has_later_edition(access.edition).await? {
         bail!(Code::Refused.saying(format!(
             "{} is older than the fleet, and may have its replicas' zones wrong; give it all but the credential of the \
@@ -106,11 +106,13 @@ async fn may_stop_zone(admin: &Admin, access: &Access, zone: &str) -> Result<Res
     let (replicas, mut hosts) =
         (Vec::from_iter(access.replicas.iter().filter(is_in_zone)), admin.hosts_in(zone).await?);
     hosts.extend(access.hosts.iter().filter(is_in_zone).map(|node| node.name.clone()));
-    if hosts.is_empty() && replicas.is_empty() {
+    let members = admin.members_in(zone).await;
+    if hosts.is_empty() && replicas.is_empty() && members.is_empty() {
         bail!(Code::NoSuchHost.saying(format!("no node is in a zone named {zone:?}")));
     }
     let stops = |group, member: &str, address: &str| {
-        replicas.iter().any(|it| runs(access, it, group, member, address))
+        members.contains(&(group, member.to_owned()))
+            || replicas.iter().any(|it| runs(access, it, group, member, address))
     };
     let of_ledger = admin.may_stop_replicas(stops).await.unwrap_or(Ok(()));
     Ok(if of_ledger.is_ok() { admin.may_stop_hosts(&hosts).await? } else { of_ledger })

@@ -27,6 +27,8 @@ pub struct ReplicaConfig {
     pub listen: String,
     /// Where this replica is reached, if it has moved from the address in the layout.
     pub advertise: Option<String>,
+    /// It only tells operators of this.
+    pub zone: Option<String>,
     /// Maps a peer's name or address to the address that is really dialled.
     pub via: BTreeMap<String, String>,
     pub retention: Retention,
@@ -45,6 +47,7 @@ impl ReplicaConfig {
             disk: disk.into(),
             listen: listen.into(),
             advertise: None,
+            zone: None,
             via: BTreeMap::new(),
             retention: Retention::default(),
             reserve_bytes: 1 << 30,

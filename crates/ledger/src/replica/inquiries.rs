@@ -58,6 +58,7 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
         | Inquiry::InheritedTime { .. }
         | Inquiry::Order(_)
         | Inquiry::Misses
+        | Inquiry::Zone
         | Inquiry::Applied
         | Inquiry::Committed(..)
         | Inquiry::Decrees { .. } => 0,
@@ -108,7 +109,8 @@ async fn answer(
             }))
         }
         _ if peer.role == Role::Ledger => Some(Finding::Forbidden),
-        Inquiry::Misses if !peer.role.may(Power::Look) => Some(Finding::Forbidden),
+        Inquiry::Misses | Inquiry::Zone if !peer.role.may(Power::Look) => Some(Finding::Forbidden),
+        Inquiry::Zone => Some(Finding::Zone(group.process.config.zone.clone())),
         Inquiry::Misses => {
             Some(Finding::Misses(group.incarnation()?.words.lock().misses(tokio::time::Instant::now())))
         }
