@@ -50,4 +50,4 @@ Level 8 had hidden that circle: its rule came with a decree, so a node with no r
 
 ## What is left
 
-A backup's file names no ledger. So a fleet that is lost a second time, rebuilt without the flag, and filled only from backups, still takes the lost fleet's appointed machines.
+A fleet that is lost a second time, started on empty disks from the very same folder, and filled only from copies that are older than its id, [still takes the lost fleet's appointed machines](bugs/B1505-a-recovered-fleet-obeys-a-replaced-machine.md).

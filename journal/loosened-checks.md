@@ -208,7 +208,7 @@ A model that wrote none of these changes read them and ran nothing, and "not lis
 | The register's exhaustive test, the files of heads, and shared helpers | They follow the product's new steps and names | As strict |
 | The fuzzers, the golden heads, certificates, zones, the mock DNS server and the notes of thin margins | New fields, cases and calls | As strict or stricter. Not listed |
 
-After that reading, the copies of large hashes got their old workload back, and B1961's test its wait for the refusal. The checks of the archive's book, of B220 and of B1645 are still lost.
+After that reading, the copies of large hashes got their old workload back, and B1961's test its wait for the refusal. The archive's book has a test again, in `archive/src/book.rs`, which writes level 8's notes to a real ledger. The checks of B220 and of B1645 are still lost.
 
 One more changed after that. `tenants_that_an_old_disk_lacks_are_refused_when_asked_for_and_reported_when_not` demanded that some tenants were still unfound just after the first refusal, and that all were found within 40 s.
 A host now links to every group at its start, and each says whether it has tenants there. So all five were found in 13 ms, in a race with that refusal. The test now demands all within 1 s.

@@ -18,15 +18,26 @@ The lost fleet's bundles were good in the new one. Serials are neither in the ar
 
 At first only that command checked, and any one shared tenant let a fleet through. A model, testing the archive, showed both ways round it on real processes. Now every recovery from an archive checks, if the ledger lacks the tenant's chain and has never been forced. The first ledger's id then always counts as a lost fleet's. For a later id, the archive notes one tenant of the first fleet that had it, and that chain must be there.
 
-Having the archiver refuse was rejected. It would leave the new tenants with no archive, and a ledger that has just gone back looks the same. `--same-ledger` is for a fleet that was rebuilt before ids existed. A backup's file names no ledger, so for one only the first ledger's id is caught.
+Having the archiver refuse was rejected. It would leave the new tenants with no archive, and a ledger that has just gone back looks the same. `--same-ledger` is for a fleet that was rebuilt before ids existed.
+
+That left a fleet whose id no archive had noted, and any fleet that was filled from backups. An id now counts as a lost fleet's unless it is shown to be new:
+
+| Change | What it closes by itself |
+|---|---|
+| `init --new-ledger` says in `admin.toml` that it drew the id, and a recovery of a tenant that the ledger lacks demands that | A folder that was made from `authority.toml` alone, whatever fills it |
+| A backup names its ledger, if that is not the first | The lost fleet's own folder on empty disks, filled from that fleet's backups |
+
+The mark says "new" and not "made again", so that a lost file or an `init` that was cut short ends in a refusal.
+
+One case is open: the very same folder on empty disks, filled only from copies that are older than its id. Every byte at hand is then as it was when that fleet first started. A file in the folder could remember the first recovery, but not a fleet that was filled in another way, or from another machine.
 
 ## Test
 
-`pytest tests/clients -k B1505`, and `cargo test -p keelbox-wire --test serials`.
+`pytest tests/clients -k B1505`, and `cargo test -p keelbox-wire --test serials`. The one for the open case is expected to fail.
 
 ## Cost
 
-One more flag in a recovery, and a new `authority.toml` to back up. Credentials that the authority issued in the lost fleet must be issued again.
+One more flag in a recovery, and a new `authority.toml` to back up. Credentials that the authority issued in the lost fleet must be issued again. A fleet that 0.9.0 rebuilt has no mark, and needs `--same-ledger` for a backup from before that.
 
 ## What failed
 

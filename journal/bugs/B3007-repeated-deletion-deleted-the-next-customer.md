@@ -14,7 +14,7 @@ A deletion took whichever tenant had the name, and no request could name an id.
 
 ## Fix
 
-Every order takes an optional id (`admin/src/named.rs`). A deletion without one is refused for a day after the name has been used again, and lists both ids. With the earlier id it succeeds and changes nothing. [The design](../names-and-ids.md) has the options.
+Every order takes an optional id (`admin/src/named.rs`). A deletion without one is refused if another tenant has had the name (at first [only for a day](B3294-guard-trusts-a-stale-date-in-an-id.md)), and lists both ids. With the earlier id it succeeds and changes nothing. [The design](../names-and-ids.md) has the options.
 
 ## Test
 
@@ -22,4 +22,4 @@ Every order takes an optional id (`admin/src/named.rs`). A deletion without one 
 
 ## Cost
 
-A script that deletes and makes one name again and again must give `--id`. Deleting a tenant under a day old by name reads its group's list of reused names, a page for each 1,024.
+A script that deletes and makes one name again and again must give `--id`. Deleting a tenant by name reads its group's list of reused names, a page for each 1,024.

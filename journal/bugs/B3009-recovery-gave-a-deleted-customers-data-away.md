@@ -24,4 +24,4 @@ It makes rounds until each archive has the note, and fails if one cannot take it
 
 One more round for each `--archive`.
 
-An archive still cannot know of a deletion with `--skip-archive` until its next round ([B3222](B3222-skipped-archive-keeps-a-deleted-tenant-alive.md)), nor of one whose command or archiver is killed between the tombstone and the note. Marking the tenant before the tombstone was rejected: the mark starts the 30 days after which its points are erased, and a deletion can be given up.
+An archive still cannot know of a deletion with `--skip-archive` until its next round ([B3222](B3222-skipped-archive-keeps-a-deleted-tenant-alive.md)), nor of one whose command or archiver is killed between the tombstone and the note. The name [waits for that note](../names-and-ids.md#a-name-waits-for-the-archives). Marking the tenant before the tombstone was rejected: the mark starts the 30 days after which its points are erased, and a deletion can be given up.

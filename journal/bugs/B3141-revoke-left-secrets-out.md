@@ -14,9 +14,17 @@ The list comes from the fences, which name only holders. Nothing records a relay
 
 ## Fix
 
-**In part.** The command and the runbook now say that the host may know any tenant's secrets, and why. No honest list can be shorter for logins, since any host may relay for any tenant.
-A borrowed key is still not listed or changed by itself. That needs a fence on the source which names the borrower, and has not been tried.
+The command and the runbook say that the host may know any tenant's secrets, and why. No honest list can be shorter for logins, since any host may relay for any tenant.
+
+Every loan passes through `Admin::see_to_key`, which now records the host, the tenant and the key's id in the ledger's first group before it lends. The ledger refuses that for a revoked host, so no loan comes after the listing.
+`host revoke` lists those tenants and rekeys them, and `tenant rekey --exposed` counts them until they have a new key.
+
+A fence on the source that names the borrower was rejected. It would restart a tenant for each clone of it, and cannot be had from one that is deleted or whose group is down.
 
 ## Test
 
-`pytest tests/clients -k B3141`. The one for a clone's source is expected to fail.
+`pytest tests/clients -k B3141`.
+
+## Cost
+
+One write to the ledger for each loan, and at most 25 bytes that stay for each host and key. A fleet's recovery makes one for each tenant. A ledger that goes back forgets the loans since, which no host gives back.

@@ -14,8 +14,14 @@ Nothing that is left knows of the deletion. The archive is byte for byte that of
 
 ## Fix
 
-None. Only the fleet could prevent it, by giving no name away until every archive has noted its deletion. That was not built: a sign-up would wait for a daily timer, or for the very archive that the operator had to skip.
+Only the fleet can prevent it. A tombstone [holds its name](../names-and-ids.md#a-name-waits-for-the-archives) until every registered archive has noted the deletion, or is retired.
+
+That had been rejected, as a sign-up might wait for a daily timer. But only the sign-up for that one name waits, another name will do, and `archive run --once` frees it.
 
 ## Test
 
-`pytest tests/clients -k B3222`, which is expected to fail.
+`pytest tests/clients -k B3222`. The one that recovers from an old copy of the archive is expected to fail.
+
+## What is left
+
+A copy from before the note, or a retired archive, is again byte for byte that of a fleet in which the tenant lived on. The fleet cannot reach it, and no recovery can tell. Nor does a name wait for an archive that its group has not registered, such as a lost fleet's before its first round in the new one, or for any before `upgrade finish`.

@@ -6,7 +6,7 @@ A model, testing the archive.
 
 ## How it showed
 
-**It is open.** A tenant was made and deleted, and the ledger went back to before both. A stranger signed up under the name before `reinstate` had put the tombstone back. The advised repeat of the deletion then deleted the stranger. `usage` also lacked the first tenant's bill, which it now takes from the hosts.
+A tenant was made and deleted, and the ledger went back to before both. A stranger signed up under the name before `reinstate` had put the tombstone back. The advised repeat of the deletion then deleted the stranger. `usage` also lacked the first tenant's bill, which it now takes from the hosts.
 
 ## Cause
 
@@ -14,8 +14,14 @@ A model, testing the archive.
 
 ## Fix
 
-None has been tried. The guard could ask the hosts once the group has been forced, or the ledger could take the tombstone as an earlier tenant's account. `--id` is safe.
+Once the name's group has been forced, the guard also asks every host for a tombstone of that name which the ledger lacks. It refuses if one has any, or if a host does not answer, cannot read its `heads`, and is neither revoked nor waived. `--id` needs no host.
+
+Having the ledger take the tombstone as an earlier tenant's was not built. It would come only with `reinstate`, and the repeat can come before that.
 
 ## Test
 
-`pytest tests/clients -k B3291`, which is expected to fail.
+`pytest tests/clients -k B3291`.
+
+## Cost
+
+In a group that has ever been forced, a deletion by name asks every host two questions, and needs `--id` while one is down. If all the earlier tenant's holders have lost their disks or are revoked, nobody knows of it.

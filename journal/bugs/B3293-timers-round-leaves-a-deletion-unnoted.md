@@ -14,8 +14,10 @@ A deletion waited for the archive, and `archive run --once` let it through. The 
 
 ## Fix
 
-None is built. `--once` should ask the hosts which deletions wait, go on while any does, and then make one more round. Until then, run it once more after such a deletion.
+The name [waits until the archive has noted the deletion](../names-and-ids.md#a-name-waits-for-the-archives), as for [B3222](B3222-skipped-archive-keeps-a-deleted-tenant-alive.md). `--once` is as it was. Having it stay for the tombstone would have left every other way to miss one.
+
+A fleet that is lost before the next round still brings the deleted tenant back, as it undoes any change since the last round. Nobody else has had its name by then.
 
 ## Test
 
-`pytest tests/clients -k B3293`, which is expected to fail.
+`pytest tests/clients -k B3293`.

@@ -14,8 +14,12 @@ An id's date is only a time that its creation follows, and a group's first answe
 
 ## Fix
 
-None is built. An id should be dated by a fresh reading with little doubt. A deletion with `--id` is safe.
+The guard [has no clock any more](../names-and-ids.md#no-day). A deletion by name alone is refused if any other tenant has had the name.
 
 ## Test
 
-None yet, since it does not show in every run.
+`pytest tests/clients -k B3294`. It has the outage after the sign-up, where the old guard fails in every run.
+
+## Cost
+
+A tenant whose name was used before needs `--id` to be deleted, for good. Each deletion by name reads its group's list of reused names.

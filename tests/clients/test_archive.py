@@ -347,6 +347,7 @@ def test_a_lost_hosts_tenant_comes_back_under_a_name_that_was_deleted(labs: Labs
     assert "Recovered 1 tenant." in archive.command(*command, first := labs.folder / "first.json")
     lab.admin("tenant", "delete", f"{tenant.name}-new", "--yes", "--skip-archive")
     assert "name a new file" in archive.failure(*command, first)
+    archive.once()
     assert "Recovered 1 tenant." in archive.command(*command, second := labs.folder / "second.json")
     assert lab.insist(tenant_in(json.loads(second.read_text())["tenants"][0]), "GET", "word") == b"good"
     lab.admin("tenant", "delete", tenant.name, "--yes", "--skip-archive")

@@ -2,12 +2,13 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 
 import pytest
 from archives import Archive, registered, tenant_in
-from lab import Labs
+from lab import Lab, Labs
 from mock_bucket import Delay, MockBucket
 from operating import back_up
 from test_archive_drill import recover_all
@@ -171,10 +172,50 @@ def test_no_backup_fills_a_fleet_that_has_its_lost_first_ledgers_id(labs: Labs) 
     rebuilt.recover(tenant.name, "back", "--same-ledger")
 
 
+@pytest.mark.bug("B1505")
+def test_nothing_fills_a_fleet_whose_folder_was_made_from_a_lost_ones_authority(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
+    backup = back_up(lab, tenant := lab.tenants[0])
+    # The second fleet leaves no trace in the archive.
+    rebuilt = lose(labs, lose(labs, archive), is_new=False)
+    assert "--new-ledger" in rebuilt.failure("archive", "recover", f"--out={labs.folder}/out")
+    for source in rebuilt, Archive(rebuilt.lab, str(backup)):
+        assert "--new-ledger" in source.failure("tenant", "recover", tenant.name, "--as=back")
+    source.recover(tenant.name, "back", "--same-ledger")
+
+
+def rebuild_in_place(lab: Lab) -> None:
+    """The same bundles, on empty disks."""
+    lab.kill(*lab.nodes)
+    for node in lab.nodes:
+        shutil.rmtree(lab.folder / node)
+    for replica in lab.replicas:
+        lab.admin("format-ledger", *lab.nodes[replica]["argv"][2:5])
+    lab.start(*lab.nodes)
+    eventually("the hosts are ready", lambda: all(lab.monitor(it, "/health")[0] == 200 for it in lab.hosts))
+
+
+@pytest.mark.bug("B1505")
+def test_no_backup_fills_a_fleet_that_has_the_later_id_of_its_own_lost_ledger(labs: Labs) -> None:
+    first = Archive(lab := labs.start(hosts=1), str(back_up(lab, tenant := lab.tenants[0])))
+    lab = (second := lose(labs, first)).lab
+    # Writing the folder again does not make its id an old one.
+    lab.admin("init", f"{lab.folder}/fleet.toml", "--out", str(lab.folder))
+    backup = Archive(lab, str(file := back_up(lab, second.recover(tenant.name, "back"))))
+    backup.recover("back", "copy")
+    rebuild_in_place(lab)
+    assert "--new-ledger" in backup.failure("tenant", "recover", "back", "--as=back")
+    lose(labs, backup).recover("back", "back")
+    whole = file.read_bytes()
+    for at in 17, 33:
+        file.write_bytes(whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :])
+        assert "damaged" in lab.operate("verify-backup", file).stderr
+
+
 @pytest.mark.bug("B1505", open="a lost ledger's id passes")
-def test_no_backup_fills_a_fleet_that_has_a_later_lost_ledgers_id(labs: Labs) -> None:
+def test_no_backup_from_before_its_id_fills_a_fleet_that_is_rebuilt_in_place(labs: Labs) -> None:
     backup = Archive(lab := labs.start(hosts=1), str(back_up(lab, tenant := lab.tenants[0])))
-    rebuilt = lose(labs, lose(labs, backup), is_new=False)
+    rebuild_in_place((rebuilt := lose(labs, backup)).lab)
     assert rebuilt.attempt("tenant", "recover", tenant.name, "--as=back").returncode, (
         "a lost ledger's id passes"
     )

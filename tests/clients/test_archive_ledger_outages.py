@@ -96,16 +96,18 @@ def test_a_deletion_waits_for_a_timers_archive_that_a_forced_ledger_has_forgotte
 @pytest.mark.bug("B1951")
 def test_a_recovery_does_not_take_an_old_copy_while_the_group_that_knows_is_down(labs: Labs) -> None:
     lab, (_, second) = two_groups(labs)
+    with lab.paused(*second):
+        name, free, *_ = (it["name"] for it in lab.status()["tenants"] if not it["reason"])
+    lab.settle()
+    lab.admin("tenant", "delete", free, "--yes")
     (archive := Archive.beside(lab)).once("--shards=1")
     old = copy_of(archive, "old")
-    for tenant in lab.tenants:
+    for tenant in (it for it in lab.tenants if it.name != free):
         lab.insist(tenant, "SET", "key", "value")
     archiver = cut_off(archive, group=0).start()
     eventually("it has stored them", lambda: "has every write" in lab.admin("status"))
     archiver.kill()
     lab.kill(*second)
-    name, free, *_ = (it["name"] for it in lab.status()["tenants"] if not it["reason"])
-    lab.admin("tenant", "delete", free, "--yes", "--skip-archive")
     assert "may know of later points" in old.failure("tenant", "recover", name, "--as", free)
     assert lab.insist(archive.recover(name, free), "GET", "key") == b"value"
 

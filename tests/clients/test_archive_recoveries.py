@@ -69,7 +69,7 @@ def test_a_host_that_returns_does_not_undelete_its_tenant(labs: Labs) -> None:
     with lab.paused(deleted.host):
         time.sleep(4)
         lab.admin("tenant", "delete", deleted.name, "--yes", "--skip-archive")
-        lab.admin("tenant", "create", deleted.name, "--host", other)
+        lab.admin("tenant", "create", deleted.name, "--host", other, "--force")
         archive.once()
         noted = {it["id"]: it["deleted"] for it in archive.listed()}
     time.sleep(4)
@@ -227,7 +227,7 @@ def test_a_name_whose_last_tenant_has_no_point_does_not_mean_the_one_before(
     archive.once()
     [listed] = archive.listed()
     lab.admin("tenant", "delete", first.name, "--yes", "--skip-archive")
-    lab.admin("tenant", "create", first.name)
+    lab.admin("tenant", "create", first.name, "--force")
     if is_deleted:
         lab.admin("tenant", "delete", first.name, "--yes", "--skip-archive", "--id", lab.id_of(first.name))
     assert "has no point" in archive.failure("tenant", "recover", first.name, "--as=back")
@@ -240,7 +240,7 @@ def test_a_name_whose_last_tenant_has_no_point_does_not_mean_the_one_before(
 def test_no_command_takes_an_earlier_tenant_for_the_last_of_its_name(labs: Labs) -> None:
     archive, made, ids = Archive.beside(lab := labs.start(hosts=1, tenants=0)), [], []
     for customer in "first", "second":
-        made.append(tenant_in(lab.admin("tenant", "create", "shop", "--json")))
+        made.append(tenant_in(lab.admin("tenant", "create", "shop", "--json", "--force")))
         lab.insist(made[-1], "SET", "wallet", customer)
         ids.append(json.loads(lab.admin("tenant", "show", "shop", "--json"))["id"])
         if customer == "first":

@@ -142,17 +142,26 @@ def test_a_host_that_joined_after_the_copy_is_heard_before_anybody_is_served(lab
     assert b"old" not in answers, "the old value is served"
 
 
-@pytest.mark.bug("B3291", open="deletes the stranger")
+@pytest.mark.bug("B3291")
 def test_a_repeated_deletion_spares_a_stranger_who_has_a_lost_tombstones_name(labs: Labs) -> None:
     lab = labs.start("--copies=1", "--ledger-groups=1", hosts=2, tenants=0)
     save_ledger(lab)
     lab.insist(create(lab, "acme", "--host=host-1"), "SET", "k", "first")
-    lab.admin("tenant", "delete", "acme", "--yes")
+    earlier, repeat = lab.id_of("acme"), ("tenant", "delete", "acme", "--yes")
+    lab.admin(*repeat)
     with ledger_going_back(lab):
         pass
     eventually("the group is forced", lambda: is_forced(lab))
     eventually("a stranger signs up", lambda: not lab.operate("tenant", "create", "acme").returncode)
-    assert lab.operate("tenant", "delete", "acme", "--yes").returncode, "the repeat deletes the stranger"
+    assert earlier in lab.operate(*repeat).stderr, "the repeat deletes the stranger"
+    create(lab, "other", "--host=host-0")
+    lab.admin("tenant", "delete", "other", "--yes")
+    lab.admin("reinstate", "--yes")
+    lab.kill("host-1")
+    assert "host-1 does not say who has had the name" in lab.operate(*repeat).stderr
+    lab.start("host-1")
+    eventually("the host tells again", lambda: earlier in lab.operate(*repeat).stderr)
+    lab.admin(*repeat, "--id", lab.id_of("acme"))
 
 
 @pytest.mark.bug("B3292", open="the old value is served")

@@ -1,6 +1,7 @@
 """A name passes to a stranger once its tenant is deleted, and no order for the one acts on the other."""
 
 import json
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,12 +9,13 @@ from contextlib import closing
 
 import pytest
 from api import Reply
-from archives import Archive, tenant_in
+from archives import Archive, registered, tenant_in
 from lab import Lab, Labs
 from test_api import checked, serve
 from test_archive_drill import recover_all
 from test_archive_recoveries import lose
-from waiting import eventually
+from test_upgrade import HOUR, wall_clock
+from waiting import eventually, within
 
 
 def give_away(lab: Lab, name: str, *flags: str) -> str:
@@ -101,15 +103,60 @@ def test_a_deletion_that_writes_to_an_archive_leaves_its_note_there(labs: Labs) 
     assert recover_all(lose(labs, archive)) == []
 
 
-@pytest.mark.bug("B3222", open="the deleted tenant is back")
-def test_a_deletion_that_skips_the_archive_is_not_undone_by_a_fleets_recovery(labs: Labs) -> None:
+def is_held(lab: Lab, *command: str) -> bool:
+    """Whether the command is refused the name that it is to give."""
+    refusal = "still takes its deleted tenant for living"
+    return bool(within(60, lambda: refusal in lab.operate(*command, "--timeout=2s").stderr))
+
+
+@pytest.mark.bug("B3222")
+def test_a_name_waits_until_each_archive_has_noted_a_deletion_that_skipped_it(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1, tenants=2))).once("--every=1day")
+    (second := Archive(lab, f"{labs.folder}/second")).once("--every=1day")
+    name, other = (it.name for it in lab.tenants)
+    lab.admin("tenant", "delete", name, "--yes", "--skip-archive")
+    assert is_held(lab, "tenant", "create", name)
+    assert is_held(lab, "tenant", "clone", other, "--as", name)
+    assert is_held(lab, "tenant", "recover", other, "--as", name, "--from", archive.url)
+    second.once("--every=1day")
+    # The ledger keeps it through a restart.
+    lab.stop(*lab.replicas)
+    lab.start(*lab.replicas)
+    assert is_held(lab, "tenant", "create", name)
+    archive.once("--every=1day")
+    lab.admin("tenant", "create", name)
+    assert [it.name for it in recover_all(lose(labs, archive))] == [other]
+
+
+@pytest.mark.bug("B3222")
+def test_a_held_name_is_free_for_its_own_tenant_and_once_the_archive_is_retired(labs: Labs) -> None:
     (archive := Archive.beside(lab := labs.start(hosts=1))).once("--every=1day")
+    lab.admin("tenant", "delete", name := lab.tenants[0].name, "--yes", "--skip-archive")
+    archive.recover(name, name)
+    lab.admin("tenant", "delete", name, "--yes", "--skip-archive", "--id", lab.id_of(name))
+    assert is_held(lab, "tenant", "create", name)
+    lab.admin("archive", "retire", *registered(lab))
+    lab.admin("tenant", "create", name)
+
+
+@pytest.mark.bug("B3222")
+def test_a_running_archiver_frees_a_name_before_its_next_round_is_due(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).start("--every=1day")
+    eventually("it has made its round", lambda: any(not it["behind"] for it in registered(lab).values()))
     give_away(lab, lab.tenants[0].name, "--skip-archive")
-    assert recover_all(lose(labs, archive)) == [], "the deleted tenant is back"
+    assert recover_all(lose(labs, archive)) == []
 
 
-@pytest.mark.bug("B3293", open="the deletion is not noted")
-def test_a_deletion_that_a_timers_round_lets_through_is_noted(labs: Labs) -> None:
+@pytest.mark.bug("B3222", open="the deleted tenant is back")
+def test_a_deletion_is_not_undone_by_a_recovery_from_an_old_copy_of_the_archive(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once("--every=1day")
+    old = Archive(lab, str(shutil.copytree(archive.folder, labs.folder / "old")))
+    give_away(lab, lab.tenants[0].name, "--archive", archive.url)
+    assert recover_all(lose(labs, old)) == [], "the deleted tenant is back"
+
+
+@pytest.mark.bug("B3293")
+def test_a_name_waits_for_the_note_of_a_deletion_that_a_timers_round_lets_through(labs: Labs) -> None:
     (archive := Archive.beside(lab := labs.start(hosts=1))).once("--every=1day")
     lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
     deletion = lab.spawn(lab.program, f"--config={lab.folder}", "tenant", "delete", tenant.name, "--yes")
@@ -119,7 +166,21 @@ def test_a_deletion_that_a_timers_round_lets_through_is_noted(labs: Labs) -> Non
     deletion.send_signal(signal.SIGCONT)
     if deletion.wait():
         pytest.skip("the round outlasted the hold")
-    assert archive.listed()[0]["deleted"], "the deletion is not noted"
+    assert is_held(lab, "tenant", "create", tenant.name)
+    archive.once("--every=1day")
+    lab.admin("tenant", "create", tenant.name)
+    assert recover_all(lose(labs, archive)) == []
+
+
+@pytest.mark.bug("B3294")
+def test_a_repeated_deletion_spares_the_names_next_tenant_after_an_outage_of_days(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    earlier, later = give_away(lab, name := lab.tenants[0].name), lab.id_of(name)
+    lab.stop(*lab.nodes)
+    lab.start(*lab.nodes, env=labs.enter_context(wall_clock(lab.folder, int(time.time()) + 72 * HOUR)))
+    lab.settle()
+    assert earlier in lab.operate("tenant", "delete", name, "--yes").stderr
+    assert lab.id_of(name) == later
 
 
 @pytest.mark.bug("B3010")

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from archives import Archive
 from fleet import KEELBOX
-from installed import install
+from installed import argv_of, install
 from lab import Labs
 from mock_bucket import Delay, MockBucket
 from operating import back_up, consent, create, restore
@@ -125,7 +125,7 @@ def test_a_recovery_goes_elsewhere_if_the_host_that_it_chose_is_drained(labs: La
         assert made.result().host == other
 
 
-@pytest.mark.bug("B3143", open="the zone's replica is not judged")
+@pytest.mark.bug("B3143")
 def test_a_zone_is_judged_with_a_replica_that_has_moved_there_since_the_callers_file(labs: Labs) -> None:
     lab = install(
         labs, hosts=1, replicas=1, tenants=0, keys={"host-0": 'zone = "a"', "ledger-0": 'zone = "b"'}
@@ -135,6 +135,10 @@ def test_a_zone_is_judged_with_a_replica_that_has_moved_there_since_the_callers_
     plan.write_text(plan.read_text().replace('zone = "b"', 'zone = "a"'))
     lab.admin("init", str(plan), "--out", f"{lab.folder}/fleet")
     assert "no majority" in lab.operate("can-stop", "--zone=a").stderr
-    assert lab.operate("can-stop", "--zone=a", "--config", older).returncode, (
+    lab.stop("ledger-0")
+    lab.nodes["ledger-0"]["argv"] = argv_of(lab.folder / "fleet", "ledger-0")
+    lab.start("ledger-0")
+    lab.settle()
+    assert "no majority" in lab.operate("can-stop", "--zone=a", "--config", older).stderr, (
         "the zone's replica is not judged"
     )

@@ -75,12 +75,34 @@ def test_revoking_a_host_that_has_only_relayed_says_that_it_may_know_secrets(lab
     assert "may know any tenant's secrets" in lab.admin("host", "revoke", relay, "--yes", "--force")
 
 
-@pytest.mark.bug("B3141", open="stays unlisted")
-def test_revoking_a_host_lists_the_source_of_a_clone_that_it_has_built(labs: Labs) -> None:
+@pytest.mark.bug("B3141")
+def test_revoking_a_host_lists_and_rekeys_the_source_of_a_clone_that_it_has_built(labs: Labs) -> None:
     lab = labs.start("--copies=1", hosts=2)
     [source] = lab.tenants
+    lab.admin("tenant", "create", "bystander", f"--host={source.host}")
     [builder] = set(lab.hosts) - {source.host}
     lab.admin("tenant", "clone", source.name, "--as=copy", f"--host={builder}")
     said = lab.admin("host", "revoke", builder, "--yes", "--force")
     assert "copy" in said.split()
     assert source.name in said.split(), "the source stays unlisted"
+    assert f"{source.name} has a new key" in said and "bystander" not in said
+    # The secret that the lent key opened outlasts the rekey.
+    said = lab.admin("host", "revoke", builder, "--yes")
+    assert source.name in said.split() and "has a new key" not in said
+    lab.admin("tenant", "rotate-secret", source.name)
+    assert source.name not in lab.admin("host", "revoke", builder, "--yes").split()
+
+
+@pytest.mark.bug("B3141")
+def test_a_lent_key_that_a_revocation_could_not_change_counts_as_exposed(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [source] = lab.tenants
+    [builder] = set(lab.hosts) - {source.host}
+    lab.admin("tenant", "clone", source.name, "--as=copy", f"--host={builder}")
+    lab.admin("tenant", "delete", "copy", "--yes")
+    (lab.folder / "authority.toml").rename(labs.folder / "offline")
+    lab.kill(source.host)
+    assert "is still exposed" in lab.admin("host", "revoke", builder, "--yes", "--force", "--timeout=3s")
+    lab.start(source.host)
+    assert f"{source.name} has a new key" in lab.admin("tenant", "rekey", "--exposed", *PATIENTLY)
+    assert "has a new key" not in lab.admin("tenant", "rekey", "--exposed")

@@ -440,10 +440,10 @@ impl NodeFiles {
 
     /// The arguments of `keelbox` that run `node` from these files.
     pub fn arguments(&self, kind: Kind, node: &Node) -> Vec<String> {
-        [vec![kind.role().to_string()], self.flags(kind, node)].concat()
+        [vec![kind.role().to_string()], self.flags(node)].concat()
     }
 
-    pub(crate) fn flags(&self, kind: Kind, node: &Node) -> Vec<String> {
+    pub(crate) fn flags(&self, node: &Node) -> Vec<String> {
         let mut arguments = Vec::new();
         let paths = [("bundle", &self.bundle), ("platform-key", &self.platform_key), ("disk", &node.disk)];
         arguments

@@ -43,7 +43,7 @@ fn of_node(kind: Kind, node: &Node, program: &str, settings: &str) -> String {
     let (name, role, disk) = (&node.name, kind.role(), quote(&node.disk.display().to_string()));
     let files = NodeFiles::inside(&Path::new("/etc/keelbox").join(name.as_str()));
     // Only a command line expands variables.
-    let arguments = files.flags(kind, node).into_iter().map(|word| quote(&word).replace('$', "$$"));
+    let arguments = files.flags(node).into_iter().map(|word| quote(&word).replace('$', "$$"));
     let command = format!("{program} {}", arguments.collect::<Vec<_>>().join(" "));
     let has_low_port = node.ports.values().any(|port| *port < FIRST_FREE_PORT);
     let capabilities = if has_low_port { "AmbientCapabilities=CAP_NET_BIND_SERVICE\n" } else { "" };
