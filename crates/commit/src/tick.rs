@@ -7,8 +7,9 @@
 //!   several ticks' commits as one **batch**, with one sync and one message to each mirror.
 //! - A cell's hosts fall into step. A batch in no hurry **lingers** at each holder, whose own batch then leaves too, so
 //!   that one sync there covers the batches of them all.
-//! - Any other commit sends the batch off at once. Its anchor goes with the next riders. If its tick had none, it goes
-//!   when most of the batch is durable.
+//! - Any other commit hurries the batch. Its anchor goes with the next riders. If its tick had none, it goes when most of
+//!   the batch is durable.
+//! - However hurried, batches are **spaced** by the holders' answers, so that only a few are under way on any path.
 //!
 //! Confirmations go with the next message. The period is the gap that the witnesses ask for, or if nothing rides the time
 //! that a batch takes to become durable. Both grow with the load, so more load means larger batches and never more messages.
@@ -26,10 +27,16 @@ const LONGEST_OWN_PERIOD: Duration = Duration::from_millis(4);
 const LEAST_SEALING: Duration = Duration::from_micros(250);
 /// Holders that take longer are late, and nothing rides meanwhile: if they failed, its writes would be in doubt.
 pub(crate) const PROMPT_HOLDERS: Duration = Duration::from_millis(100);
+/// A batch that is not durable after this long is forgotten, which keeps batches under half of it apart.
+const LONGEST_UNDER_WAY: Duration = Duration::from_millis(200);
+/// A batch of this size fills its packets and its sync, and would gain nothing by waiting for more.
+const FULL_BATCH_BYTES: u64 = 64 << 10;
 /// The time to become durable is a mean over about this many batches.
 const SMOOTHING: u32 = 16;
-/// However idle the witnesses are, riders' ticks are this share of a round trip apart.
+/// However idle the witnesses are, ticks are this share of a round trip apart.
 const TICKS_PER_TRIP: u32 = 16;
+/// However quick the holders are, batches that only anchors wait for are this share of a round trip apart.
+const BATCHES_PER_TRIP: u32 = 8;
 /// Unhurried holders are to be done within this share of a round trip. The rest is for their disks to stall in.
 const HOLDERS_SHARE_OF_TRIP: f32 = 0.4;
 /// A batch lingers for this share of its slack, in which the other hosts' batches come back.
@@ -59,6 +66,15 @@ struct Undurable {
     is_awaited: bool,
 }
 
+/// Who waits for a batch alone, and not for the ledger too.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Haste {
+    #[default]
+    Nobody,
+    Anchor,
+    Connection,
+}
+
 #[derive(Default)]
 pub struct Tick {
     ticked: Option<Instant>,
@@ -78,11 +94,13 @@ pub struct Tick {
     /// The batch that is being filled, and its commits so far.
     open: Batch,
     commits: usize,
-    /// An anchor or a connection waits for the open batch.
-    is_hurried: bool,
+    open_bytes: u64,
+    haste: Haste,
     batch_sent: Option<Instant>,
     /// Oldest first.
     undurable: VecDeque<Undurable>,
+    /// The newest batch of which any commit is durable.
+    answered: Option<Batch>,
     /// No batch has been durable in time since one that was not.
     are_holders_late: bool,
     /// Anchors have become ready that are worth a message.
@@ -107,7 +125,8 @@ impl Tick {
 
     pub fn period(&self) -> Duration {
         let waits_for_holders = !self.is_riding || self.slack().is_zero();
-        self.gap.max(if waits_for_holders { self.to_durable } else { self.trip / TICKS_PER_TRIP })
+        let least = self.gap.max(self.trip / TICKS_PER_TRIP);
+        if waits_for_holders { least.max(self.to_durable) } else { least }
     }
 
     /// When the next tick may be, if not yet.
@@ -145,6 +164,11 @@ impl Tick {
         self.open
     }
 
+    /// Counts that commit's size.
+    pub fn add_bytes(&mut self, bytes: u64) {
+        self.open_bytes += bytes;
+    }
+
     /// Starts a period at `began`, if anything has been sealed since the last call, and says whether it has.
     pub fn end_sealing(&mut self, began: Instant) -> bool {
         let cargo_bytes = mem::take(&mut self.cargo_bytes);
@@ -154,56 +178,78 @@ impl Tick {
                 (self.mean_cargo_bytes * (CARGO_SMOOTHING - 1) + cargo_bytes).div_ceil(CARGO_SMOOTHING);
             (self.ticked, self.is_riding) = (Some(began), has_riders);
             self.has_news |= has_riders;
-            self.is_hurried |= has_bare;
+            self.haste = self.haste.max(if has_bare { Haste::Anchor } else { Haste::Nobody });
         }
         has_riders || has_bare
     }
 
-    /// Somebody waits for `batch` alone, and not for the ledger too.
+    /// A connection is held up until `batch` is durable.
     pub fn hurry(&mut self, batch: Batch) {
-        self.is_hurried |= batch == self.open;
+        if batch == self.open {
+            self.haste = Haste::Connection;
+        }
     }
 
     /// When the open batch must go, unless it is empty.
     pub fn batch_due(&self, now: Instant) -> Option<Instant> {
-        let unhurried = self.batch_sent.filter(|_| !self.is_hurried).map(|sent| sent + self.slack());
-        (self.commits > 0).then(|| unhurried.unwrap_or(now))
+        let interval = match self.haste {
+            Haste::Nobody => self.slack(),
+            Haste::Anchor if self.open_bytes < FULL_BATCH_BYTES => {
+                self.slack().min(self.trip / BATCHES_PER_TRIP)
+            }
+            Haste::Anchor | Haste::Connection => Duration::ZERO,
+        };
+        let due = self.batch_sent.map(|sent| sent + interval).max(self.spaced_until());
+        (self.commits > 0).then(|| due.unwrap_or(now))
+    }
+
+    /// While batches are unanswered, the next is due when the last should be durable, or after half the time that they span.
+    /// So a slow path has three or four under way, and the answer that ends a stall ends the wait too.
+    fn spaced_until(&self) -> Option<Instant> {
+        let oldest = self.undurable.iter().find(|it| Some(it.batch) > self.answered)?;
+        let last = self.batch_sent.filter(|_| self.open_bytes < FULL_BATCH_BYTES)?;
+        Some(last + self.to_durable.max((last - oldest.sent) / 2))
     }
 
     /// Whether the open batch would leave if another host's were lingering here.
     pub fn would_follow(&self, now: Instant) -> bool {
         let least_wait = self.slack().mul_f32(FOLLOWING_SHARE_OF_SLACK);
-        self.commits > 0 && self.batch_sent.is_none_or(|sent| now - sent >= least_wait)
+        self.commits > 0
+            && self.batch_sent.is_none_or(|sent| now - sent >= least_wait)
+            && self.spaced_until().is_none_or(|until| until <= now)
     }
 
     /// Closes the open batch if it is due, or would be before the next tick, or can follow one that `is_lingering` here.
     /// It is then to be sent, and may linger at its holders for the time returned.
     pub fn close_batch(&mut self, is_lingering: bool, now: Instant) -> Option<Duration> {
-        while self.undurable.pop_front_if(|oldest| now - oldest.sent > PROMPT_HOLDERS).is_some() {
+        while self.undurable.pop_front_if(|oldest| now - oldest.sent > LONGEST_UNDER_WAY).is_some() {
             self.are_holders_late = true;
         }
         if now + self.period() / 2 < self.batch_due(now)? && !(is_lingering && self.would_follow(now)) {
             return None;
         }
         let is_busy = self.batch_sent.is_some_and(|sent| now - sent < 2 * self.slack());
-        let may_linger = (is_busy || is_lingering) && !self.is_hurried;
+        let may_linger = (is_busy || is_lingering) && self.haste == Haste::Nobody;
         let linger = if may_linger { self.slack().mul_f32(LINGERING_SHARE_OF_SLACK) } else { Duration::ZERO };
         let (missing, is_awaited) =
-            (self.commits / 2 + 1, mem::take(&mut self.is_hurried) && !self.is_riding);
+            (self.commits / 2 + 1, mem::take(&mut self.haste) != Haste::Nobody && !self.is_riding);
         self.undurable.push_back(Undurable { batch: self.open, sent: now, missing, is_awaited });
-        (self.open, self.commits, self.batch_sent) = (Batch(self.open.0 + 1), 0, Some(now));
+        (self.open, self.batch_sent) = (Batch(self.open.0 + 1), Some(now));
+        (self.commits, self.open_bytes) = (0, 0);
         Some(linger)
     }
 
     /// One commit of `batch` is durable.
     pub fn durable(&mut self, batch: Batch, now: Instant) {
+        self.answered = self.answered.max(Some(batch));
         let Ok(position) = self.undurable.binary_search_by_key(&batch, |it| it.batch) else { return };
         let undurable = &mut self.undurable[position];
         undurable.missing -= 1;
         if undurable.missing == 0 {
-            self.to_durable = smoothed(self.to_durable, (now - undurable.sent).min(LONGEST_OWN_PERIOD));
+            let took = now - undurable.sent;
+            self.to_durable = smoothed(self.to_durable, took.min(LONGEST_OWN_PERIOD));
             self.has_news |= self.undurable.drain(..=position).any(|it| it.is_awaited);
-            self.are_holders_late = false;
+            self.are_holders_late = took > PROMPT_HOLDERS;
         }
     }
 
@@ -278,6 +324,7 @@ mod tests {
         let (mut tick, mut now) = (Tick { trip, to_durable, ..Tick::default() }, began);
         let (mut spoken, mut batches) = (0, 0);
         while now < began + 1000 * MS {
+            tick.answered = tick.undurable.back().map(|it| it.batch);
             tick.add_commit(700);
             assert!(tick.end_sealing(now) && tick.is_time_to_speak(false, now));
             tick.spoke(true, now);
@@ -302,10 +349,59 @@ mod tests {
         let batch = tick.add_commit(700);
         assert!(tick.end_sealing(now) && tick.close_batch(false, now).is_none());
         assert_eq!([700, 0].map(|cargo| tick.add_commit(cargo)), [batch; 2]);
-        assert!(tick.end_sealing(now) && tick.close_batch(false, now).is_some());
+        assert!(tick.end_sealing(now) && tick.batch_due(now) == Some(now + 30 * MS / BATCHES_PER_TRIP));
+        tick.hurry(batch);
+        assert!(tick.close_batch(false, now).is_some());
         tick.spoke(true, now);
         (0..3).for_each(|_| tick.durable(batch, now + MS));
         assert!(!tick.is_time_to_speak(false, now + MS) && tick.is_time_to_speak(true, now + 2 * MS));
+    }
+
+    /// The batches of a second in which every tick has a rider and a bare commit, if each `takes` so long.
+    fn hurried_batches(takes: Duration, commit_bytes: u64) -> usize {
+        let began = Instant::now();
+        let (mut tick, mut under_way, mut batches) =
+            (Tick { trip: 32 * MS, ..Tick::default() }, VecDeque::new(), 0);
+        for now in (0..1000).map(|it| began + 2 * it * MS) {
+            while let Some((batch, _)) = under_way.pop_front_if(|(_, due)| *due <= now) {
+                tick.durable(batch, now);
+            }
+            under_way.extend([700, 0].map(|cargo| (tick.add_commit(cargo), now + 3000 * MS)));
+            tick.add_bytes(commit_bytes);
+            tick.end_sealing(now);
+            if tick.close_batch(false, now).is_some() {
+                under_way.iter_mut().for_each(|(_, due)| *due = (now + takes).min(*due));
+                batches += usize::from(now >= began + 1000 * MS);
+            }
+        }
+        batches
+    }
+
+    /// B3330.
+    #[test]
+    fn slower_holders_get_fewer_batches_unless_those_are_full() {
+        let batches = [1, 4, 10, 30, 150, 900].map(|millis| hurried_batches(millis * MS, 700));
+        assert!(
+            batches[0] == 250 && batches.is_sorted_by(|quicker, slower| quicker >= slower),
+            "{batches:?}"
+        );
+        assert!(batches[3] <= 125 && batches[4] <= 25 && batches[5] >= 7, "{batches:?}");
+        assert_eq!(hurried_batches(150 * MS, FULL_BATCH_BYTES), 500);
+    }
+
+    #[test]
+    fn an_answer_ends_the_spacing_even_if_earlier_batches_never_get_one() {
+        let (mut tick, _, began) = with_batch(1);
+        let now = began + 80 * MS;
+        let mut hurry = || {
+            let batch = [0; 3].map(|cargo| tick.add_commit(cargo))[0];
+            tick.end_sealing(now);
+            tick.close_batch(false, now).map(|_| batch)
+        };
+        let (second, third) = (hurry().unwrap(), hurry());
+        assert_eq!((third, tick.batch_due(now)), (None, Some(now + 40 * MS)));
+        tick.durable(second, now + MS);
+        assert!(tick.close_batch(false, now + MS).is_some());
     }
 
     #[test]
@@ -313,6 +409,7 @@ mod tests {
         let (mut tick, mut now) = (Tick { trip: 30 * MS, ..Tick::default() }, Instant::now());
         let lingers = [(0, 700), (12, 700), (12, 0), (30, 700)].map(|(millis, cargo)| {
             now += millis * MS;
+            tick.undurable.clear();
             tick.add_commit(cargo);
             tick.end_sealing(now);
             !tick.close_batch(false, now).unwrap().is_zero()
@@ -328,6 +425,7 @@ mod tests {
                 starts.map(|it| Tick { trip: 30 * MS, batch_sent: Some(began - it * MS), ..Tick::default() });
             let mut senders = Vec::new();
             for now in (0..120).map(|it| began + it * MS) {
+                hosts.iter_mut().for_each(|host| host.undurable.clear());
                 hosts.iter_mut().for_each(|host| _ = (host.add_commit(700), host.end_sealing(now)));
                 let mut send = |is_lingering| {
                     hosts.iter_mut().filter_map(|host| host.close_batch(is_lingering, now)).count()

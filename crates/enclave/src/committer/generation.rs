@@ -250,6 +250,7 @@ impl Generation {
         };
         let cargo = board().inspect_err(|&why| io.env.metrics.went_bare(why)).ok();
         let batch = io.tick.add_commit(cargo.as_ref().map_or(0, Bytes::len));
+        io.tick.add_bytes(bytes);
         let (Sealed { version, deadline, .. }, own_syncs) =
             (sealed, 1 + u8::from(sealed.has_staged_values()));
         Commit { version: *version, bytes, deadline: *deadline, cargo, sealed: now, batch, own_syncs }
