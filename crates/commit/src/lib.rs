@@ -34,6 +34,7 @@
 //! ```
 
 mod balance;
+mod convoy;
 mod gate;
 mod pipeline;
 mod ranges;
@@ -44,6 +45,7 @@ mod tally;
 mod tick;
 
 pub use balance::{Balance, MAX_COMMITTERS, REVIEW, Shed};
+pub use convoy::{Convoy, Follower, Standing};
 pub use gate::{Arrival, Gate, Operation, Outcome, Published, Ticket};
 pub use pipeline::{
     AfterTurn, Answer, Commit, Failure, Leave, Memory, Next, Outgoing, Pipeline, Refusal, Released, Reply,

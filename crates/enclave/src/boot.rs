@@ -314,6 +314,7 @@ impl<'a> Boot<'a> {
             fence_count: self.fence_count,
             first_needs,
             overloaded: false.into(),
+            is_path_crowded: false.into(),
             is_ending: false.into(),
             held_for_deletion: 0.into(),
             copies: Arc::default(),

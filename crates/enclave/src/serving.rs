@@ -64,6 +64,8 @@ pub(crate) struct Serving {
     /// What the fence's version needs. Anything else of an older generation is a stray.
     pub first_needs: Vec<Extent>,
     pub overloaded: AtomicBool,
+    /// Its commits are in a long [convoy](keelbox_commit::Convoy).
+    pub is_path_crowded: AtomicBool,
     /// A drain is about to begin, so writes wait for the next generation.
     pub is_ending: AtomicBool,
     /// For how many milliseconds after it `began` writes are held for a deletion.
@@ -131,9 +133,11 @@ impl Serving {
     /// Why writes must wait, if they must.
     pub fn obstacle(&self) -> Option<&'static str> {
         let overloaded = "overloaded: writes are arriving faster than the disk takes them";
+        let crowded = "overloaded: writes are arriving faster than the mirrors take them";
         self.obstacle_outside()
             .or(self.shipper.has_far_to_go().then_some(NO_WHOLE_MIRROR))
             .or(self.overloaded.load(Relaxed).then_some(overloaded))
+            .or(self.is_path_crowded.load(Relaxed).then_some(crowded))
             .or(self.is_ending.load(Relaxed).then_some("booting: starting the next generation"))
             .or(self.deletion())
     }

@@ -54,6 +54,8 @@ pub(crate) struct Host {
     pub written: Mutex<BTreeSet<TenantName>>,
     /// The zones of the hosts that have one, as placement last read them.
     pub zones: Mutex<BTreeMap<HostName, String>>,
+    /// See [`Mirrors::set_patience`](crate::Mirrors::set_patience).
+    pub patience: Mutex<Duration>,
     pub keys: Keyring,
     /// Tenants of which the disk may have something that is no longer needed.
     pub suspects: watch::Sender<BTreeSet<(TenantName, TenantId)>>,
@@ -88,6 +90,7 @@ impl Host {
             changes: Mutex::default(),
             written: Mutex::default(),
             zones: Mutex::default(),
+            patience: Mutex::default(),
             unexamined: Mutex::default(),
             newly_unexamined: Default::default(),
             suspects: watch::Sender::default(),

@@ -21,7 +21,7 @@ mod seed;
 mod seen;
 mod ship;
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 pub use heal::HealError;
 pub use hold::{Held, Leftover, Reason};
@@ -335,6 +335,11 @@ impl Mirrors {
     /// The heads seen on `host` that `head`, which the ledger gave, lacks. `None` if it is out of reach.
     pub async fn heads_beyond(&self, host: &HostName, head: &Head) -> Option<Vec<Head>> {
         self.shipping.heads_beyond(host, head).await
+    }
+
+    /// Says for how long a live host can be silent. A link that is closed sooner costs a comparison of every copy on it.
+    pub fn set_patience(&self, silence: Duration) {
+        *self.host.patience.lock() = silence;
     }
 
     /// Sends a heartbeat to every host that has a link to this one. On a busy link it goes with the next commits.

@@ -21,13 +21,11 @@ use crate::{
 /// The least and the longest pause before dialling again, which grows with the time that dials have been failing. The
 /// first dial after a link has closed is made at once.
 const REDIAL: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(200));
-/// A dial that is silent for this many time-outs is started afresh, as TCP would be slow to recover.
-const STALE_TIMEOUTS: u32 = 4;
 
 pub(crate) async fn listen(placer: Placer, port: Endpoint, news: mpsc::Sender<Event>) {
     let mut failing_since = Instant::now();
     loop {
-        let limit = placer.ask(|planner| planner.view().liveness.timeout()).await * STALE_TIMEOUTS;
+        let limit = placer.ask(|planner| planner.view().liveness.outage()).await;
         let began = Instant::now();
         let Err(error) = pass_on(&placer.env, &port, limit, &news).await;
         if began.elapsed() > HEARTBEAT {

@@ -184,6 +184,7 @@ impl Task {
                     tracing::info!(sync = ?heartbeat.status.disk_lag, ?neighbours, "this host's disk is slow");
                 }
                 env.set_conditions(conditions);
+                env.mirrors.set_patience(self.planner.view().liveness.outage());
                 if env.machine.levels.allow(Level::TEN) {
                     env.mirrors.beat(&(heartbeat, self.planner.view().health.starvation.strain()));
                 } else {

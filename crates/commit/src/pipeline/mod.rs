@@ -219,10 +219,15 @@ impl<M> Pipeline<M> {
         self.oldest_rider().is_some()
     }
 
+    /// The oldest commit at [`Stage::Holders`].
+    pub fn oldest_for_holders(&self) -> Option<&Commit> {
+        self.oldest_rider().or_else(|| self.uncovered().next())
+    }
+
     /// When the oldest thing that is awaited at this stage began.
     pub fn oldest(&self, stage: Stage) -> Option<Instant> {
         match stage {
-            Stage::Holders => self.oldest_rider().or_else(|| self.uncovered().next()).map(|it| it.sealed),
+            Stage::Holders => self.oldest_for_holders().map(|it| it.sealed),
             Stage::Ledger => {
                 let anchor = self.unjudged().map(|anchor| anchor.sent);
                 anchor.into_iter().chain(self.checks.front().map(|&(_, sent)| sent)).min()

@@ -1,13 +1,17 @@
 //! The I/O around one generation's pipeline. A write goes through this file from top to bottom.
 
-use std::{mem, ops::Range, sync::Arc};
+use std::{
+    mem,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture, stream::FuturesUnordered};
 use keelbox_chain::{Rejection, SegmentId, SigningKey, TenantName};
 use keelbox_commit::{
-    AfterTurn, Answer, Commit, Failure, Leave, News, Next, Outgoing, Pipeline, Ride, SignalId, Signed, Stage,
-    Tick,
+    AfterTurn, Answer, Commit, Convoy, Failure, Follower, Leave, News, Next, Outgoing, Pipeline, Ride,
+    SignalId, Signed, Stage, Tick,
 };
 use keelbox_ledger_client::{Bare, LedgerTime, Outcome, Pipe, Rider, Verdict};
 use keelbox_machine::planted::{self, Bug};
@@ -40,6 +44,7 @@ pub(super) enum Job {
 pub(super) struct Io {
     pub env: Arc<Env>,
     pub tick: Tick,
+    convoy: Convoy,
     pub persister: Persister<(SignalId, Spans)>,
     pub ledger: Pipe<SignalId>,
     pub jobs: FuturesUnordered<BoxFuture<'static, (SignalId, Job)>>,
@@ -50,7 +55,8 @@ pub(super) struct Io {
 impl Io {
     pub fn new(env: Arc<Env>) -> Self {
         let (persister, ledger) = (Persister::new(env.log.clone()), env.ledger.pipe());
-        Self { env, tick: Tick::default(), persister, ledger, jobs: FuturesUnordered::new(), commits: 0 }
+        let (tick, convoy, jobs) = Default::default();
+        Self { env, tick, convoy, persister, ledger, jobs, commits: 0 }
     }
 
     /// Sends the open batch to the mirrors and the log, if it is due, and says whether it was.
@@ -74,6 +80,7 @@ pub(super) struct Generation {
     wants: Wants,
     /// The committer checks it for stalls.
     is_watched: bool,
+    follower: Follower,
     pub load: Load,
     /// The committer that it is to go to, and from when on it starts nothing so that it can.
     pub destination: Option<(usize, Instant)>,
@@ -101,8 +108,20 @@ impl Wants {
 impl Generation {
     pub fn new(serving: Arc<Serving>, key: SigningKey, done: oneshot::Sender<Result<(), Error>>) -> Self {
         let (name, sealed_key) = (serving.head.lock().descriptor().name.clone(), serving.key_for_log.clone());
-        let (signed, wants, load, destination) = Default::default();
-        Self { serving, name, sealed_key, key, signed, wants, is_watched: false, load, destination, done }
+        let (signed, wants, follower, load, destination) = Default::default();
+        Self {
+            serving,
+            name,
+            sealed_key,
+            key,
+            signed,
+            wants,
+            is_watched: false,
+            follower,
+            load,
+            destination,
+            done,
+        }
     }
 
     pub fn id(&self) -> SignalId {
@@ -285,6 +304,7 @@ impl Generation {
         let word = serving.replies.change(|pipeline| {
             let word = pipeline.note_durable(durable, |commit| {
                 io.tick.durable(commit.batch, now);
+                io.convoy.note_durable(commit, now);
                 io.env.metrics.waited(Wait::Sync, now - commit.sealed);
             });
             release(serving, pipeline, now);
@@ -361,18 +381,22 @@ impl Generation {
 
     /// Fails the generation if its disk, its mirrors or the ledger have taken too long.
     pub fn watch(&mut self, io: &Io, now: Instant) -> Watch {
+        let back = self.serving.shipper.last_crowded().map(Instant::into_std);
         let (env, pipeline) = (&self.serving.env, self.serving.replies.look());
         let oldest = [Stage::OwnDisk, Stage::Holders, Stage::Ledger].map(|stage| pipeline.oldest(stage));
         // No event tells one that has failed when it has waited long enough for its holders, or one that is landing.
         let is_due = self.wants.turn && pipeline.has_riders() || self.wants.landing;
+        let review = |commit| self.follower.review(commit, &io.convoy, back, now.into_std());
+        let standing = pipeline.oldest_for_holders().map(review).unwrap_or_default();
         drop(pipeline);
+        self.serving.is_path_crowded.store(standing.is_crowded, Relaxed);
         let is_late = |since| now.saturating_duration_since(Instant::from_std(since)) >= env.limits.stall;
-        let [is_disk_late, are_holders_late, is_ledger_late] = oldest.map(|it| it.is_some_and(is_late));
+        let [is_disk_late, _, is_ledger_late] = oldest.map(|it| it.is_some_and(is_late));
         if is_disk_late {
             env.note_disk_fault(&self.name);
         }
         // Two mirrors can carry the tenant past a disk that hangs, until it has moved or its buffer is full.
-        if are_holders_late {
+        if standing.stalled_for >= env.limits.stall {
             let why = if is_disk_late {
                 "the disk is not answering"
             } else {

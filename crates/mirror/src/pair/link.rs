@@ -35,10 +35,13 @@ use crate::{
 
 /// How often each end checks that it has given a sign of life, and has had one.
 const CHECK: Duration = Duration::from_millis(250);
-/// After this many checks in a row with nothing heard, or with neither end using the link, it is closed.
+/// After this many checks in a row with neither end using the link, it is closed. So it is after as many with nothing heard,
+/// unless the host has more [patience](crate::Mirrors::set_patience).
 const MISSED_CHECKS: u32 = 8;
 /// Half as long again as the time between two heartbeats.
 const OVERDUE: Duration = Duration::from_millis(150);
+/// A pause of either process makes a heartbeat overdue once. So many times in a row, it is behind a backlog.
+const CROWDED_REPEATS: u32 = 3;
 
 pub(crate) struct PairLink {
     pub id: LinkId,
@@ -63,6 +66,9 @@ pub(crate) struct PairLink {
 struct Heard {
     at: Instant,
     news_at: Instant,
+    /// How often commits have stood in for a heartbeat since the last, and when that was last too often.
+    repeats: u32,
+    crowded_at: Option<Instant>,
     is_in_use: bool,
     disk: Option<Room>,
 }
@@ -95,7 +101,14 @@ impl PairLink {
             owner: Mutex::default(),
             users: AtomicUsize::new(0),
             has_beaten: AtomicBool::new(false),
-            heard: Mutex::new(Heard { at: now, news_at: now, is_in_use: false, disk: None }),
+            heard: Mutex::new(Heard {
+                at: now,
+                news_at: now,
+                repeats: 0,
+                crowded_at: None,
+                is_in_use: false,
+                disk: None,
+            }),
             news: watch::Sender::default(),
             showing: Mutex::default(),
             ended: CancellationToken::new(),
@@ -113,6 +126,11 @@ impl PairLink {
 
     pub fn last_heard(&self) -> Instant {
         self.heard.lock().at
+    }
+
+    /// When the other end's commits last kept its heartbeats waiting, and so its answers too.
+    pub fn last_crowded(&self) -> Option<Instant> {
+        self.heard.lock().crowded_at
     }
 
     /// What the other end last said of its disk.
@@ -207,7 +225,16 @@ impl PairLink {
                     }
                     Frame::Notice(notice) => notices.push(notice),
                     Frame::Beat { is_in_use, disk, news } => {
-                        *self.heard.lock() = Heard { at: now, news_at: now, is_in_use, disk: Some(disk) };
+                        let mut heard = self.heard.lock();
+                        *heard = Heard {
+                            at: now,
+                            news_at: now,
+                            is_in_use,
+                            repeats: 0,
+                            disk: Some(disk),
+                            ..*heard
+                        };
+                        drop(heard);
                         if news.is_some() {
                             self.news.send_replace(news);
                         }
@@ -237,7 +264,10 @@ impl PairLink {
     fn repeat_overdue_news(&self, now: Instant) {
         let mut heard = self.heard.lock();
         if now > heard.news_at + OVERDUE {
-            heard.news_at = now;
+            (heard.news_at, heard.repeats) = (now, heard.repeats + 1);
+            if heard.repeats >= CROWDED_REPEATS {
+                heard.crowded_at = Some(now);
+            }
             self.news.send_if_modified(|news| news.is_some());
         }
     }
@@ -255,7 +285,7 @@ impl PairLink {
             silent = if heard.at == last_heard { silent + 1 } else { 0 };
             unused = if heard.is_in_use || self.is_in_use() { 0 } else { unused + 1 };
             last_heard = heard.at;
-            if silent >= MISSED_CHECKS {
+            if silent >= MISSED_CHECKS && CHECK * silent >= *me.patience.lock() {
                 return io::Error::new(io::ErrorKind::TimedOut, "it has stopped answering");
             } else if unused >= MISSED_CHECKS {
                 return io::Error::other("neither end uses it");

@@ -104,6 +104,11 @@ impl Shipper {
         state.tally.is_quorum(state.mirrors.iter().filter(|mirror| mirror.is_current()).count())
     }
 
+    /// When a mirror's answers were last kept waiting by the commits that it sends this host.
+    pub fn last_crowded(&self) -> Option<Instant> {
+        self.0.0.peers.iter().filter_map(|peer| peer.last_crowded()).max()
+    }
+
     /// The newest commit that enough whole holders have had.
     pub fn durable(&self) -> Durable {
         self.0.0.state.lock().tally.durable()

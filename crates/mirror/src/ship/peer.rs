@@ -183,6 +183,10 @@ impl Peer {
         self.state.lock().connection.as_ref().is_none_or(|it| now > it.link.last_heard() + SILENCE)
     }
 
+    pub(super) fn last_crowded(&self) -> Option<Instant> {
+        self.state.lock().connection.as_ref()?.link.last_crowded()
+    }
+
     pub fn is_connected(&self) -> bool {
         self.state.lock().connection.is_some()
     }

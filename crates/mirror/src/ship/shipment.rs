@@ -455,8 +455,9 @@ impl Shipment {
             let Some(attachment) = &mut state.mirrors[index].attachment else { continue };
             // One that only waits behind others is not stuck while they move.
             let in_line = attachment.under_way.first().copied().or(attachment.awaits_turn.then_some(now));
-            if let Some(stored) = in_line.and_then(|sent| self.peers[index].last_stored(sent)) {
-                attachment.moved = attachment.moved.max(stored);
+            let stored = in_line.and_then(|sent| self.peers[index].last_stored(sent));
+            if let Some(moved) = stored.max(self.peers[index].last_crowded()) {
+                attachment.moved = attachment.moved.max(moved);
             }
             if attachment.compared && now > attachment.moved + STUCK {
                 self.end_attachment(state, index);

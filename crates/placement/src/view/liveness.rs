@@ -127,8 +127,13 @@ impl Liveness {
         (self.longest_gap * 2).clamp(TIMEOUT.0, TIMEOUT.1)
     }
 
+    /// A connection or a dial that is silent for this long is started afresh, as TCP would be slow to recover.
+    pub fn outage(&self) -> Duration {
+        self.timeout() * OUTAGE_TIMEOUTS
+    }
+
     fn note_gap(&mut self, gap: Duration) {
-        if gap < self.timeout() * OUTAGE_TIMEOUTS {
+        if gap < self.outage() {
             self.longest_gap = self.longest_gap.max(gap);
         }
     }
