@@ -22,6 +22,8 @@ const LOOK_GAP: Duration = Duration::from_millis(5);
 /// The most time between two looks at a region whose writers are held or turned away, or that has uploads which may be
 /// abandoned. Those publish nothing.
 const WAITING_GAP: Duration = Duration::from_millis(100);
+/// With the usual limits, regions are looked at on this beat. Other timers that each tenant has keep to it too.
+pub(crate) const BEAT: Duration = Duration::from_millis(50);
 
 pub(crate) async fn run(serving: Arc<Serving>) {
     let env = &serving.env;
@@ -62,7 +64,7 @@ pub(crate) async fn run(serving: Arc<Serving>) {
         if holds_writers || Instant::now() < busy_until {
             sleep(LOOK_GAP).await;
         } else {
-            sleep_until(next_beat(env.started, LOOK_GAP.max(env.limits.idle / 200))).await;
+            sleep_until(beat_after(env.started, LOOK_GAP.max(env.limits.idle / 200), Instant::now())).await;
         }
         if has_published || idle {
             let is_at_rest = idle && may_begin && !is_waiting && busy_until < idle_at;
@@ -72,10 +74,9 @@ pub(crate) async fn run(serving: Arc<Serving>) {
     }
 }
 
-/// The next multiple of `period` after `origin`. All the regions that sleep until then share one wake-up.
-fn next_beat(origin: Instant, period: Duration) -> Instant {
-    let now = Instant::now();
-    now + period - Duration::from_nanos(((now - origin).as_nanos() % period.as_nanos()) as u64)
+/// The first multiple of `period` from `origin` that is after `moment`. All that sleep until then share one wake-up.
+pub(crate) fn beat_after(origin: Instant, period: Duration, moment: Instant) -> Instant {
+    moment + period - Duration::from_nanos(((moment - origin).as_nanos() % period.as_nanos()) as u64)
 }
 
 /// Whether the next chore will clean away the segments whose bad bytes keep a mirror from becoming whole.

@@ -31,6 +31,7 @@ pub use self::submit::SLICE_WORK;
 use crate::{
     Error, Fronts, Pace, Pending, Tenant, Tenure,
     access::{Access, Pass},
+    chores::{BEAT, beat_after},
     pace::Place,
     phase::Phase,
     replies::Replies,
@@ -144,6 +145,11 @@ impl Session {
 
     pub fn machine(&self) -> &Machine {
         &self.tenant.0.env.machine
+    }
+
+    /// The first of the host's beats after `moment`, for a timer that need not be exact.
+    pub fn beat_after(&self, moment: tokio::time::Instant) -> tokio::time::Instant {
+        beat_after(self.tenant.0.env.started, BEAT, moment)
     }
 
     /// Resolves when the session has ended. Replies that are [`Pending`] still arrive.

@@ -19,6 +19,7 @@ use keelbox_enclave::{
     Enclave, Error, Session, Txn,
     files::{FileError, FileTxn},
 };
+use keelbox_machine::in_crew;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, mpsc::UnboundedReceiver, oneshot::Sender},
@@ -176,7 +177,7 @@ pub fn schedule(shared: &Arc<Shared>, session: &Session, work: Agenda) {
     let before = state.agenda;
     state.agenda.merge(work);
     if !std::mem::replace(&mut state.is_running, true) {
-        tokio::spawn(run(shared.clone(), session.for_upkeep(), session.calls_to_settle()));
+        tokio::spawn(in_crew(run(shared.clone(), session.for_upkeep(), session.calls_to_settle())));
     } else if state.agenda != before {
         shared.sweeper.changed.notify_one();
     }
@@ -234,10 +235,10 @@ async fn run(shared: Arc<Shared>, mut session: Session, mut calls: UnboundedRece
             let state = &mut *sweeper.state.lock();
             match state.agenda {
                 Agenda { has_garbage: true, .. } => Instant::now(),
-                Agenda { unstarted: Some(_), .. } => not_before,
+                Agenda { unstarted: Some(_), .. } => session.beat_after(not_before),
                 Agenda { deadline: Some(time), .. } => {
                     let left = Duration::from_millis(time.saturating_sub(session.time().as_millis()));
-                    not_before.max(Instant::now() + left.min(LONGEST_SLEEP))
+                    session.beat_after(not_before.max(Instant::now() + left.min(LONGEST_SLEEP)))
                 }
                 _ => {
                     (state.is_running, running.0) = (false, None);
@@ -323,8 +324,8 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
         };
         // A new task goes ahead of the tenant's connections, which could otherwise make work faster than it is done.
         let submitter = session.clone();
-        let submitted = session.share().spawn(async move { Some(submitter.submit(step).await) }).await;
-        let Ok(Ok(Some(pending))) = submitted else { return Err(stopped()) };
+        let submitted = session.share().run(async move { Some(submitter.submit(step).await) }).await;
+        let Ok(Some(pending)) = submitted else { return Err(stopped()) };
         let outcome = outcome.lock().take().filter(|_| !pending.is_failed());
         if let Some(Ok((.., Some(entries)))) = outcome {
             paced.pay(entries);

@@ -456,7 +456,15 @@ impl Share {
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        tokio::spawn(in_slices(self, |_| None, Source::default(), work))
+        tokio::spawn(self.run(work))
+    }
+
+    /// The same for a caller that waits for the result, which then passes through no other thread. Dropping this ends the work.
+    pub fn run<F>(&self, work: F) -> impl Future<Output = Result<F::Output, Panicked>> + Send + use<F>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        in_slices(self, |_| None, Source::default(), work)
     }
 }
 
