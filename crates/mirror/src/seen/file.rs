@@ -103,7 +103,7 @@ impl HeadsFile {
             outcomes.push((name, bytes.err().or(is_damaged.then(|| io::Error::other("it is damaged")))));
             files.push(contents);
         }
-        self.was_ours.fetch_or(!self.are_of_another_fleet(oldest.as_slice()), SeqCst);
+        self.was_ours.fetch_or(!self.are_of_another_fleet(oldest), SeqCst);
         let (heads, memos): (Vec<_>, Vec<_>) = self.layout.of_this_ledger(files).into_iter().unzip();
         for memos in memos.into_iter().rev() {
             self.recall(memos);
@@ -356,12 +356,14 @@ impl HeadsFile {
 
     /// Blocking.
     fn is_of_another_fleet(&self) -> bool {
-        self.are_of_another_fleet(&heads_in(&self.store, NAME))
+        let bytes = read(&self.store, NAME);
+        self.are_of_another_fleet(bytes.iter().flatten().flat_map(|it| unchecked_heads(it)))
     }
 
-    /// Whether some are well signed, and this fleet has made none of their keys.
-    fn are_of_another_fleet(&self, heads: &[Head]) -> bool {
-        heads.iter().all(|it| !self.keys.is_of_fleet(it)) && heads.iter().any(|it| it.verify().is_ok())
+    /// Whether some are well signed, and this fleet has made none of their keys. It takes none after the first of this fleet's.
+    fn are_of_another_fleet(&self, heads: impl IntoIterator<Item = Head>) -> bool {
+        let foreign = heads.into_iter().map(|it| (!self.keys.is_of_fleet(&it)).then_some(it));
+        foreign.collect::<Option<Vec<_>>>().is_some_and(|all| all.iter().any(|it| it.verify().is_ok()))
     }
 
     /// A full disk still acknowledges deletes, so it must remember them too.
