@@ -1,6 +1,6 @@
 //! A host at its peak, whose path to the ledger loses packets or is narrow. That may cost waiting, and nothing else.
 
-use std::{fmt, iter, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, iter, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use keelbox_enclave::{Enclave, Limits, Space::Records};
@@ -43,6 +43,12 @@ struct Spell {
     /// The most bytes that were on their way to one replica, and those that one was sent in a millisecond.
     backlog: usize,
     bytes_per_milli: u64,
+    /// The share of commits that rode, and how many did not for each reason.
+    rode: f64,
+    bare: BTreeMap<String, f64>,
+    /// Between the host and all the replicas: the writes to sockets in a second, both ways, and the new links.
+    messages: u64,
+    dials: usize,
 }
 
 impl Spell {
@@ -55,8 +61,10 @@ impl Spell {
 
 impl fmt::Display for Spell {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let (waits, Self { backlog, bytes_per_milli, .. }) = ([0.5, 0.99, 1.0].map(|it| self.wait(it)), self);
-        write!(f, "p50, p99 and longest {waits:?} ms, a backlog of {backlog} B, {bytes_per_milli} B/ms")
+        let (waits, Self { backlog, bytes_per_milli, rode, bare, messages, dials, .. }) =
+            ([0.5, 0.99, 1.0].map(|it| self.wait(it)), self);
+        write!(f, "p50, p99 and longest {waits:?} ms, a backlog of {backlog} B, {bytes_per_milli} B/ms, ")?;
+        write!(f, "{messages} messages/s, {dials} dials, {rode:.3} rode, bare for {bare:?}")
     }
 }
 
@@ -67,6 +75,39 @@ struct Stage {
     tally: Shared<Shared<Tally>>,
     spells: Vec<Shared<Tally>>,
     generations: Vec<u64>,
+    steal: Steal,
+}
+
+/// The neighbours of the host's machine and of each replica's, which take 10 to 50 ms at a time from its process, and as
+/// often from what forwards its packets.
+struct Steal {
+    /// Of the time, for each of those.
+    share: f64,
+    rng: SmallRng,
+    /// What is left of each theft under way, by site and by whether it is of the packets.
+    left: BTreeMap<(Site, bool), Millis>,
+}
+
+impl Steal {
+    fn run_a_milli(&mut self, fleet: &mut Fleet, host: Site) {
+        for site in fleet.replicas.clone().into_iter().chain([host]) {
+            for is_of_packets in [false, true] {
+                let left = self.left.entry((site, is_of_packets)).or_default();
+                let was_stolen = *left > 0;
+                *left = left.saturating_sub(1);
+                if !was_stolen && self.rng.random_bool(self.share / (1.0 - self.share) / 30.0) {
+                    *left = self.rng.random_range(10..=50);
+                }
+                match (was_stolen, *left > 0, is_of_packets) {
+                    (false, true, false) => fleet.world.pause(site),
+                    (true, false, false) => fleet.world.resume(site, true),
+                    (_, is_stolen, true) => fleet.world.net.hold(site, is_stolen),
+                    _ => {}
+                }
+            }
+        }
+        fleet.run_for(1);
+    }
 }
 
 impl Stage {
@@ -98,7 +139,8 @@ impl Stage {
         let (host, tally) = (fleet.hosts[0], Shared::<Shared<Tally>>::default());
         let (names, current) = (Vec::from_iter(fleet.names.iter().step_by(3).cloned()), tally.clone());
         fleet.in_enclave(host, move |enclave| load(enclave, names, current, seed));
-        let mut stage = Self { fleet, host, tally, spells: Vec::new(), generations: Vec::new() };
+        let steal = Steal { share: 0.0, rng: SmallRng::seed_from_u64(seed), left: BTreeMap::new() };
+        let mut stage = Self { fleet, host, tally, spells: Vec::new(), generations: Vec::new(), steal };
         stage.generations = stage.generations();
         stage.run(CLEAN, 2500);
         stage
@@ -132,11 +174,30 @@ impl Stage {
         let (tally, before, mut backlog) = (Shared::<Tally>::default(), sent(), 0);
         *self.tally.lock() = tally.clone();
         self.spells.push(tally.clone());
+        let host = self.host;
+        let messages =
+            || replicas.iter().map(|&it| net.messages(host, it) + net.messages(it, host)).sum::<u64>();
+        let (counted, messages_before, dials) =
+            (BTreeMap::from_iter(self.fleet.metrics(host)), messages(), self.dials());
         for _ in 0..lasting / 10 {
-            self.fleet.run_for(10);
+            (0..10).for_each(|_| self.steal.run_a_milli(&mut self.fleet, host));
             backlog = replicas.iter().map(|&it| net.backlog(self.host, it)).fold(backlog, usize::max);
         }
-        Spell { tally, backlog, bytes_per_milli: (sent() - before) / lasting }
+        let mut counts = BTreeMap::from_iter(self.fleet.metrics(host));
+        counts.iter_mut().for_each(|(name, count)| *count -= counted.get(name).unwrap_or(&0.0));
+        let rode = counts["riding_commits_total"] / counts["commit_bytes_count"];
+        let bare = counts.iter().filter(|(name, count)| name.starts_with("bare_") && **count > 0.0);
+        Spell {
+            tally,
+            backlog,
+            bytes_per_milli: (sent() - before) / lasting,
+            rode,
+            bare: bare
+                .filter_map(|(name, count)| Some((name.split('"').nth(1)?.to_owned(), *count)))
+                .collect(),
+            messages: (messages() - messages_before) * 1000 / lasting,
+            dials: self.dials() - dials,
+        }
     }
 }
 
@@ -237,6 +298,29 @@ fn a_pause_of_the_host_or_of_one_replica_opens_no_link() {
     let before = stage.dials();
     stage.pause_in_turn(&[stage.host, stage.fleet.replicas[0]]);
     assert_eq!(stage.dials(), before);
+}
+
+#[test]
+fn late_processors_stop_no_riding_and_are_soon_told_from_loss() {
+    let mut stage = Stage::set(14);
+    stage.steal.share = 0.1;
+    let (first, later) = (stage.run(CLEAN, 4000), stage.run(CLEAN, 8000));
+    assert!(first.rode > 0.9 && later.rode > 0.97, "{first}, {later}");
+    assert!(!later.bare.contains_key("lossy") && later.bytes_per_milli < 1400, "it has one link: {later}");
+    stage.steal.share = 0.0;
+    stage.end();
+}
+
+#[test]
+fn a_path_whose_stalls_were_pauses_is_still_found_lossy() {
+    let mut stage = Stage::set(15);
+    stage.steal.share = 0.1;
+    stage.run(CLEAN, 5000);
+    stage.steal.share = 0.0;
+    stage.run(lossy(0.01), 1000);
+    let spell = stage.run(lossy(0.01), 3000);
+    assert!(spell.wait(0.99) <= 48, "{spell}");
+    stage.end();
 }
 
 #[test]

@@ -24,6 +24,7 @@ use keelbox_machine::{
     memory::{Loss, MemoryDisk},
 };
 use keelbox_seal::{Authority, Bundle, LedgerLayout, Peer, ReplicaAddress, Role, Serial};
+use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -51,6 +52,7 @@ struct Node {
     jobs: Option<mpsc::UnboundedSender<Job>>,
     /// Set once a replica's present process listens.
     replica: Arc<OnceLock<Weak<Replica>>>,
+    registry: Weak<OnceLock<Registry>>,
     elder: Option<reloads::Elder>,
     /// The process had retired when its successor died, and is done with its clients.
     has_relayed: CancellationToken,
@@ -58,8 +60,8 @@ struct Node {
 
 impl Node {
     fn new(bundle: Bundle, is_copy: bool) -> Self {
-        let (release, main, jobs, replica, elder, has_relayed) = Default::default();
-        Self { bundle, is_copy, release, main, jobs, replica, elder, has_relayed }
+        let (release, main, jobs, replica, registry, elder, has_relayed) = Default::default();
+        Self { bundle, is_copy, release, main, jobs, replica, registry, elder, has_relayed }
     }
 }
 
@@ -223,6 +225,7 @@ impl Fleet {
         let (bundle, listen) = (self.nodes[&site].bundle.clone(), address(self.world.name(site)));
         let (jobs, mut inbox) = mpsc::unbounded_channel::<Job>();
         let (running, counters) = (Arc::new(OnceLock::new()), Counters::new(&self.log));
+        let registry = counters.watch();
         let main = if self.replicas.contains(&site) {
             let Shape { retention, volume_bytes, .. } = self.shape;
             let config = ReplicaConfig {
@@ -263,7 +266,9 @@ impl Fleet {
             };
             self.world.spawn(site, async move {
                 let mut counters = counters;
-                match keelbox_node::start(machine, config, &mut counters.registry).await {
+                let started = keelbox_node::start(machine, config, &mut counters.registry).await;
+                counters.note_started();
+                match started {
                     Ok((enclave, placer)) => loop {
                         tokio::select! {
                             biased;
@@ -279,7 +284,7 @@ impl Fleet {
             })
         };
         let node = self.nodes.get_mut(&site).expect("the site is a node's");
-        (node.main, node.jobs, node.replica) = (Some(main), Some(jobs), running);
+        (node.main, node.jobs, node.replica, node.registry) = (Some(main), Some(jobs), running, registry);
         node.has_relayed = CancellationToken::new();
         if self.is_loaded && !self.replicas.contains(&site) {
             self.load(site);

@@ -89,6 +89,8 @@ struct Wires {
     listeners: BTreeMap<String, (mpsc::UnboundedSender<usize>, Weak<Port>)>,
     cut: BTreeSet<(Site, Site)>,
     dark: BTreeSet<Site>,
+    /// Nothing reaches or leaves these for now.
+    held: BTreeSet<Site>,
     /// Last packets, by pipe. They wait for the next tick, as a dying runtime drops its tasks in no fixed order.
     farewells: BTreeMap<usize, Packet>,
     trace: DefaultHasher,
@@ -211,6 +213,7 @@ impl Network {
             listeners,
             cut,
             dark,
+            held: BTreeSet::new(),
             farewells,
             trace,
         })))
@@ -235,7 +238,8 @@ impl Network {
         wires.now = now;
         for id in std::mem::take(&mut wires.busy) {
             let Pipe { from, to, .. } = wires.pipes[id];
-            if !wires.cut.contains(&(from, to)) && !wires.dark.contains(&to) {
+            let is_held = wires.held.contains(&from) || wires.held.contains(&to);
+            if !wires.cut.contains(&(from, to)) && !wires.dark.contains(&to) && !is_held {
                 while let Some((_, packet)) = wires.pipes[id].in_flight.pop_front_if(|(due, _)| *due <= now) {
                     wires.arrive(id, packet);
                     wake(to);
@@ -260,6 +264,12 @@ impl Network {
     /// Holds back what `from` sends to `to`.
     pub fn cut(&self, from: Site, to: Site) {
         self.0.lock().cut.insert((from, to));
+    }
+
+    /// Holds back all that `site` sends and is sent, or lets it go.
+    pub fn hold(&self, site: Site, is_held: bool) {
+        let held = &mut self.0.lock().held;
+        _ = if is_held { held.insert(site) } else { held.remove(&site) };
     }
 
     /// From now on every packet takes a millisecond, besides any distance.

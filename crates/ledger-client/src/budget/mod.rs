@@ -4,8 +4,9 @@
 //! stops at the first proof that a link is narrow, and comes back by degrees.
 //!
 //! - An answer's **queue** is its delay above the path's own. A pause or one lost packet delays answers that then come
-//!   together. Only a narrow link has a queue that **stands**, in every answer of a whole round trip.
-//! - Until a queue has stood, only late answers stop cargo. The link's **window** is then half of what it has delivered in a
+//!   together. Only a narrow link has a queue that **stands**: it is in every answer of a whole round trip, and has
+//!   [risen](rise) step by step.
+//! - Until a queue has stood, only late answers stop cargo, and on a link that often pauses only very late ones. The link's **window** is then half of what it has delivered in a
 //!   round trip. Cargo rests for a while, and may then fill what anchors leave of the window.
 //! - The window rises to whatever is delivered in time. While it keeps cargo back, it also grows by a packet in each round
 //!   trip, as TCP's does.
@@ -13,10 +14,13 @@
 //!   stands again soon, the next one lasts much longer. One also lapses once the link has clearly outgrown it.
 //! - A link whose standing queue is longer than two round trips is **backed up**. It gets one question at a time.
 
+mod rise;
+
 use std::{mem, time::Duration};
 
 use tokio::time::Instant;
 
+use self::rise::Rise;
 use crate::pacer::Pacer;
 
 pub(crate) const PACKET_BYTES: usize = 1400;
@@ -82,6 +86,7 @@ pub(crate) struct Budget {
     /// For how long the replica had the question that it answered last.
     held: Duration,
     queued: Option<Queued>,
+    rise: Rise,
     /// The queue that stands, and otherwise zero.
     standing: Duration,
     last_queue: Duration,
@@ -104,6 +109,7 @@ impl Budget {
             unanswered_bytes,
             held,
             queued,
+            rise: Rise::default(),
             standing,
             last_queue,
             has_jumped: false,
@@ -153,6 +159,7 @@ impl Budget {
             self.note_queue(Queued { since: now, least: queue, most_carried: carried, most_load: sent.load });
         } else {
             (self.queued, self.standing) = (None, Duration::ZERO);
+            self.rise.note_timely(round, now);
             let Some(window) = self.window.as_mut().filter(|it| now - it.stood >= REST) else { return };
             window.bytes = window.bytes.max(carried);
             let is_due = window.refused > window.grown && now - window.grown >= round;
@@ -172,10 +179,15 @@ impl Budget {
         queued.least = queued.least.min(answer.least);
         queued.most_carried = queued.most_carried.max(answer.most_carried);
         queued.most_load = queued.most_load.max(answer.most_load);
+        self.rise.note_late(answer.least, round);
         let may_be_slow_start = self.window.is_none() && answer.least <= round * FULL_ROUNDS;
         if now - queued.since >= round * if may_be_slow_start { FIRST_ROUNDS } else { 1 } {
             let Queued { least, most_carried, most_load, .. } = mem::replace(queued, answer);
-            if most_load >= LIGHT_BYTES {
+            // A path that has become longer makes one step too, and only a link that is backed up is probed for that.
+            if least > round * FULL_ROUNDS {
+                self.rise.note_step();
+            }
+            if most_load >= LIGHT_BYTES && self.rise.shows_narrow(self.has_window()) {
                 let bytes = (most_carried / 2).max(LIGHT_BYTES);
                 let lapses_after = match (&self.window, self.lapsed) {
                     (Some(window), _) => window.lapses_after,
@@ -232,6 +244,10 @@ impl Budget {
         self.standing > self.round() * FULL_ROUNDS
     }
 
+    pub fn has_window(&self) -> bool {
+        self.window.is_some()
+    }
+
     /// Whether it has been backed up since it has had a window. A replica that is short of processor makes shorter queues.
     pub fn is_narrow(&self) -> bool {
         self.window.as_ref().is_some_and(|it| it.has_backed_up)
@@ -262,13 +278,19 @@ impl Budget {
 
     /// Whether its answers are overdue. That shows a round trip sooner than a queue can stand.
     pub fn is_stuck(&self, oldest: Option<Sent>, now: Instant) -> bool {
-        self.overdue(oldest, now) > self.round() / 2
+        self.overdue(oldest, now) > self.patience(now)
+    }
+
+    /// How late answers may be before cargo stops.
+    fn patience(&self, now: Instant) -> Duration {
+        let is_patient = !self.has_window() && self.rise.suggests_pause(now);
+        if is_patient { self.round() * FULL_ROUNDS } else { self.round() / 2 }
     }
 
     /// Whether so much more cargo fits.
     pub fn admits(&mut self, bytes: usize, now: Instant) -> bool {
         let Some(window) = &mut self.window else {
-            return self.last_queue <= self.round() / 2 || self.unanswered_bytes < LIGHT_BYTES;
+            return self.last_queue <= self.patience(now) || self.unanswered_bytes < LIGHT_BYTES;
         };
         if now - window.stood < REST {
             return false;

@@ -53,6 +53,8 @@ pub(super) struct Member {
     pub sent_at: Instant,
     /// When the newest question left that it has answered.
     pub answered: Instant,
+    /// When its last answer came.
+    heard: Instant,
     /// Reviews that have found an answer overdue since the last one came.
     pub missed: u32,
     /// Its answers have been overdue while another member's were not.
@@ -75,6 +77,7 @@ impl Member {
             overtaken: VecDeque::new(),
             sent_at: now,
             answered: now,
+            heard: now,
             missed: 0,
             has_lagged: false,
             stalled: None,
@@ -156,15 +159,16 @@ impl Member {
         Question { id, claims: text.claims.clone() }
     }
 
-    /// One that was overtaken a while ago. After a pause at either end answers come in any order, but together.
-    pub fn take_missing(&mut self, now: Instant) -> Option<Overtaken> {
-        self.overtaken.pop_front_if(|it| now - it.at >= self.budget.reordering())
+    /// One that was overtaken a while ago. After a pause at either end answers come in any order, but together. So only
+    /// later answers show that time has passed, and not the clock, which goes on through another pause.
+    pub fn take_missing(&mut self) -> Option<Overtaken> {
+        self.overtaken.pop_front_if(|it| self.heard - it.at >= self.budget.reordering())
     }
 
     /// Takes an answer. Says whether it may have waited for a lost packet, and returns the questions that it has overtaken.
     /// Those count as lost, though their answers may yet come.
     pub fn hear(&mut self, answer: &Testified, now: Instant) -> (bool, Vec<Unanswered>) {
-        self.missed = 0;
+        (self.missed, self.heard) = (0, now);
         let position = self.unanswered.iter().position(|it| it.id == answer.id);
         let Some(Unanswered { text, sent, .. }) = position.and_then(|it| self.unanswered.remove(it)) else {
             self.overtaken.retain(|it| it.id != answer.id);

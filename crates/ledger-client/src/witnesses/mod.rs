@@ -246,7 +246,7 @@ impl<Call: Copy> Witnesses<Call> {
         }
         self.repeat(claims.size(), now);
         (self.questions, self.boarded_bytes) = (self.questions + 1, 0);
-        self.losses.note_question((claims.size() / PACKET_BYTES + 1) * awaited.count());
+        self.losses.note_question((claims.size() / PACKET_BYTES + 1) * awaited.count(), now);
         let has_anchors = claims.iter().any(|claim| matches!(claim, Some(Claim::Anchor(..))));
         let text = Text { ballot: self.questions, claims, has_anchors };
         awaited.iter().for_each(|member| self.send(member, &text, 0, now));
@@ -337,11 +337,12 @@ impl<Call: Copy> Witnesses<Call> {
     pub fn answered(&mut self, member: usize, answer: Testified, now: Instant) {
         let Some(link) = &mut self.links[member] else { return };
         let (has_stalled, lost) = link.hear(&answer, now);
+        let has_narrowed = link.budget.has_window();
         // While a majority is steady, it stands in for a member that is paused or loses packets.
         let is_steady =
             |link: &Member| link.can_stand_in(now) && link.stalled.is_none_or(|at| now - at >= STALL_COUNTS);
         if has_stalled && !self.are_most(is_steady) {
-            self.losses.suspect(now);
+            self.losses.suspect(has_narrowed, now);
         }
         self.note(member, ballot_of(answer.id, self.questions), answer.testimony, now);
         lost.iter().for_each(|it| self.chase(member, it.text.ballot, now));
@@ -351,7 +352,7 @@ impl<Call: Copy> Witnesses<Call> {
     fn find_losses(&mut self, now: Instant) {
         for (member, link) in self.links.iter_mut().enumerate() {
             let mut counted = None;
-            while let Some(missing) = link.as_mut().and_then(|it| it.take_missing(now)) {
+            while let Some(missing) = link.as_mut().and_then(Member::take_missing) {
                 self.actions.push_back((member, Action::NoteLoss(missing.id)));
                 // Questions that left together are held up by one packet.
                 if missing.shows_loss && counted.replace(missing.at) != Some(missing.at) {
