@@ -315,7 +315,7 @@ fn late_processors_stop_no_riding_and_are_soon_told_from_loss() {
 fn a_path_whose_stalls_were_pauses_is_still_found_lossy() {
     let mut stage = Stage::set(15);
     stage.steal.share = 0.1;
-    stage.run(CLEAN, 5000);
+    assert!(stage.run(CLEAN, 9000).dials > 30, "it has been tried");
     stage.steal.share = 0.0;
     stage.run(lossy(0.01), 1000);
     let spell = stage.run(lossy(0.01), 3000);

@@ -49,6 +49,6 @@ impl Rise {
     /// Whether answers that are late now are probably only waiting for a processor.
     pub fn suggests_pause(&self, now: Instant) -> bool {
         let is_climbing = self.is_at_peak && self.steps > 1;
-        self.paused.is_some_and(|at| now - at < PAUSE_COUNTS) && !is_climbing && !self.shows_narrow(false)
+        self.paused.is_some_and(|at| now - at < PAUSE_COUNTS) && !is_climbing && !self.shows_narrow(true)
     }
 }
