@@ -74,10 +74,10 @@ fn a_lone_write_keeps_to_its_budget() {
 
 #[test]
 fn a_stream_of_writes_shares_its_holders_syncs() {
-    keeps_to([0.069, 0.138, 2.3, 1.15, 1.15, 0.36], 2000, 1000);
+    keeps_to([0.113, 0.225, 2.3, 1.15, 1.15, 0.53], 2000, 1000);
 }
 
 #[test]
 fn a_heavy_load_shares_its_messages_too() {
-    keeps_to([0.005, 0.010, 0.148, 0.072, 0.072, 0.024], 10_000, 16_000);
+    keeps_to([0.008, 0.016, 0.148, 0.072, 0.072, 0.034], 10_000, 16_000);
 }

@@ -212,7 +212,7 @@ fn an_idle_cell_sends_only_its_heartbeats() {
 #[test]
 fn riders_share_their_messages_and_syncs() {
     let spell = Cell::busy(1).cost();
-    assert!(spell.messages <= 350 && spell.syncs <= 120 && spell.wait(1.0) <= CALM_WAIT, "{spell}");
+    assert!(spell.messages <= 550 && spell.syncs <= 200 && spell.wait(1.0) <= CALM_WAIT, "{spell}");
 }
 
 /// B3330. A lone replica takes no cargo.

@@ -38,7 +38,7 @@ const TICKS_PER_TRIP: u32 = 16;
 /// However quick the holders are, batches that only anchors wait for are this share of a round trip apart.
 const BATCHES_PER_TRIP: u32 = 8;
 /// Unhurried holders are to be done within this share of a round trip. The rest is for their disks to stall in.
-const HOLDERS_SHARE_OF_TRIP: f32 = 0.6;
+const HOLDERS_SHARE_OF_TRIP: f32 = 0.4;
 /// A batch lingers for this share of its slack, in which the other hosts' batches come back.
 const LINGERING_SHARE_OF_SLACK: f32 = 0.125;
 /// A batch that has had this share of its slack leaves with another host's. Under a half, so that one of any two hosts
@@ -329,7 +329,7 @@ mod tests {
             assert!(tick.end_sealing(now) && tick.is_time_to_speak(false, now));
             tick.spoke(true, now);
             (spoken, batches) = (spoken + 1, batches + usize::from(tick.close_batch(false, now).is_some()));
-            assert!(tick.batch_due(now).is_none_or(|due| due + to_durable < now + trip * 2 / 3));
+            assert!(tick.batch_due(now).is_none_or(|due| due + to_durable < now + trip / 2));
             now = tick.paused_until(now).unwrap();
         }
         (spoken, batches)
@@ -337,8 +337,8 @@ mod tests {
 
     #[test]
     fn holders_are_unhurried_only_as_far_as_the_ledger_is_away() {
-        assert_eq!(messages_of_riders(32 * MS, MS), (500, 56));
-        assert_eq!(messages_of_riders(32 * MS, 4 * MS), (500, 63));
+        assert_eq!(messages_of_riders(32 * MS, MS), (500, 84));
+        assert_eq!(messages_of_riders(32 * MS, 4 * MS), (500, 125));
         assert_eq!(messages_of_riders(MS, MS), (1000, 1000));
     }
 
@@ -407,7 +407,7 @@ mod tests {
     #[test]
     fn a_batch_lingers_only_on_a_busy_host_and_in_no_hurry() {
         let (mut tick, mut now) = (Tick { trip: 30 * MS, ..Tick::default() }, Instant::now());
-        let lingers = [(0, 700), (18, 700), (18, 0), (45, 700)].map(|(millis, cargo)| {
+        let lingers = [(0, 700), (12, 700), (12, 0), (30, 700)].map(|(millis, cargo)| {
             now += millis * MS;
             tick.undurable.clear();
             tick.add_commit(cargo);
@@ -419,7 +419,7 @@ mod tests {
 
     #[test]
     fn a_cells_hosts_fall_into_step_from_any_start() {
-        for starts in [[0, 6, 12], [0, 9, 9], [0, 1, 17], [0, 7, 11]] {
+        for starts in [[0, 4, 8], [0, 6, 6], [0, 1, 11], [0, 5, 7]] {
             let began = Instant::now();
             let mut hosts =
                 starts.map(|it| Tick { trip: 30 * MS, batch_sent: Some(began - it * MS), ..Tick::default() });
@@ -433,7 +433,7 @@ mod tests {
                 let first = send(false);
                 senders.extend((first > 0).then(|| first + send(true)));
             }
-            assert!(senders.len() <= 8 && senders[2..].iter().all(|&it| it == 3), "{senders:?}");
+            assert!(senders.len() <= 12 && senders[2..].iter().all(|&it| it == 3), "{senders:?}");
         }
     }
 
