@@ -233,10 +233,9 @@ impl Head {
     fn fence_at(&self, version: Version, fence: Fence, key: &SigningKey) -> Record {
         let earlier = self.fence.ancestors();
         let spans = [&earlier[earlier.len().saturating_sub(NAMED_ANCESTORS - 1)..], &[self.span()]].concat();
-        let kind = Kind::Fence(
-            Box::new(fence),
-            Some(Box::new(Ancestry { era: self.era(), spans, undone_at: self.undone_at(), departure: None })),
-        );
+        let (era, undone_at, salvaged) = (self.era(), self.undone_at(), self.fence.salvaged());
+        let ancestry = Ancestry { era, spans, undone_at, departure: None, salvaged };
+        let kind = Kind::Fence(Box::new(fence), Some(Box::new(ancestry)));
         self.next(self.generation().number.saturating_add(1), version, kind, key)
             .at_level(self.fence.level(), key)
     }
@@ -269,10 +268,9 @@ impl Head {
             version.map(|(_, is_unbroken)| Departure { from: head.version().number, is_unbroken });
         let version = version.map_or(head.version(), |(version, _)| version);
         let undone_at = undone_at.max(head.undone_at()).max(in_ledger.and_then(Self::undone_at));
-        let kind = Kind::Fence(
-            Box::new(fence),
-            Some(Box::new(Ancestry { era, spans: kept.newest_spans(), undone_at, departure })),
-        );
+        let salvaged = head.fence.salvaged().filter(|_| departure.is_none());
+        let ancestry = Ancestry { era, spans: kept.newest_spans(), undone_at, departure, salvaged };
+        let kind = Kind::Fence(Box::new(fence), Some(Box::new(ancestry)));
         let (slot, previous) =
             in_ledger.map_or((Slot(0), Digest::ZERO), |it| (it.slot().next(), it.last.hash()));
         Record::sign(Body { tenant: head.tenant(), slot, generation, previous, version, kind }, key)

@@ -107,14 +107,16 @@ impl Lineage {
                 || self.has_kept(&other.head, other.head.version()))
     }
 
-    /// Whether a reinstatement since `other` has kept `version`, perhaps with no anchor that it knew of. It has if the head's fence
+    /// Whether a reinstatement since `other` has kept `version`, perhaps with no anchor that it knew of. It has if it or the head's fence
     /// begins there, or later in the same segment, whose commits follow one another. A presumed head stands for unknown commits.
     pub fn has_kept(&self, other: &Head, version: Version) -> bool {
-        let start = self.head.fence.version();
+        let reaches = |start: Version| {
+            version == start || version.segment == start.segment && version.number < start.number
+        };
         self.head.era() > other.era()
             && !other.is_presumed()
             && version != Version::EMPTY
-            && (version == start || version.segment == start.segment && version.number < start.number)
+            && (reaches(self.head.fence.version()) || self.head.fence.salvaged().is_some_and(reaches))
     }
 
     /// Whether going on from this head gives up nothing of `other`: no write, secret, grant, quota or deletion, and no choice that an

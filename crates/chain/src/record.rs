@@ -4,6 +4,7 @@
 //! level, and then the fence in one of the other formats. Format 5 is format 3 with a [`Departure`].
 //! Format 6 is a fence's [`Annex`], and then the fence in format 1, 2, 3 or 5. Format 7 is format 6 with the last orders after the annex.
 //! Format 8 is format 7, whose orders may then be none, with the tenant's limits after them.
+//! Format 9 is format 3, whose time may then be none, with the version of an earlier departure. It takes an annex as format 3 does.
 //! A record has the lowest format that holds it.
 
 use std::{fmt, hash::Hash, sync::Arc};
@@ -25,6 +26,7 @@ const WITH_DEPARTURE: u8 = 5;
 const WITH_ANNEX: u8 = 6;
 const WITH_ORDERS: u8 = 7;
 const WITH_LIMITS: u8 = 8;
+const WITH_SALVAGE: u8 = 9;
 pub const MAX_RECORD_BYTES: usize = 16 << 10;
 /// Room for any anchor, so that signing one allocates once.
 const ANCHOR_BYTES: usize = 224;
@@ -69,6 +71,9 @@ pub(crate) struct Ancestry {
     pub undone_at: Option<u64>,
     #[serde(skip)]
     pub departure: Option<Departure>,
+    /// See [`Record::salvaged`]. A departure has none, since that is its own version.
+    #[serde(skip)]
+    pub salvaged: Option<Version>,
 }
 
 /// Marks a reinstatement whose version is not that of the head which it kept, but one that was found on the holders.
@@ -105,6 +110,11 @@ impl Body {
                     ((ancestry.undone_at, departure), rest) = postcard::take_from_bytes(rest).ok()?;
                     ancestry.departure =
                         Some(matches!(fence.kind, FenceKind::Reinstate { .. }).then_some(departure)?);
+                }
+                if format == WITH_SALVAGE {
+                    let salvaged;
+                    ((ancestry.undone_at, salvaged), rest) = postcard::take_from_bytes(rest).ok()?;
+                    ancestry.salvaged = Some(salvaged);
                 }
                 let numbers =
                     ancestry.spans.iter().map(|span| span.generation.number).chain([body.generation]);
@@ -200,6 +210,9 @@ impl Record {
             Some((ancestry @ Ancestry { departure: Some(departure), .. }, time)) => {
                 postcard::to_extend(&(WITH_DEPARTURE, body, ancestry, time, departure), bytes)
             }
+            Some((ancestry @ Ancestry { salvaged: Some(salvaged), .. }, time)) => {
+                postcard::to_extend(&(WITH_SALVAGE, body, ancestry, time, salvaged), bytes)
+            }
             Some((ancestry, Some(time))) => postcard::to_extend(&(WITH_UNDOING, body, ancestry, time), bytes),
             Some((ancestry, None)) => postcard::to_extend(&(WITH_ANCESTRY, body, ancestry), bytes),
             None => postcard::to_extend(&(PLAIN, body), bytes),
@@ -234,7 +247,7 @@ impl Record {
         let (level, message) = split_level(&bytes).ok_or(Invalid::Malformed)?;
         let (annex, message) = split_annex(message).ok_or(Invalid::Malformed)?;
         let (&format, body) = message.split_first().ok_or(Invalid::Malformed)?;
-        if !matches!(format, PLAIN | WITH_ANCESTRY | WITH_UNDOING | WITH_DEPARTURE) {
+        if !matches!(format, PLAIN | WITH_ANCESTRY | WITH_UNDOING | WITH_DEPARTURE | WITH_SALVAGE) {
             return Err(Invalid::Format(format));
         }
         let is_sound = |body: &Body| level == Level::FIRST || matches!(body.kind, Kind::Fence(..));
@@ -375,6 +388,13 @@ impl Record {
 
     pub fn departure(&self) -> Option<Departure> {
         self.0.body.ancestry()?.departure
+    }
+
+    /// The version that the last departure up to this fence took from the holders. From level 10 each fence passes that on, since no
+    /// slot shows that the chain has those commits.
+    pub(crate) fn salvaged(&self) -> Option<Version> {
+        let Ancestry { departure, salvaged, .. } = self.0.body.ancestry()?;
+        departure.map(|_| self.version()).or(*salvaged).filter(|_| self.level() >= Level::TEN)
     }
 
     /// The generations that a fence names as having led to it, oldest first. A reinstatement's end in the head that

@@ -306,20 +306,35 @@ fn a_departure_is_marked_in_its_own_fence_and_counts_as_writes() {
 
 fn with_a_tail_kept(old: &Head) -> Head {
     let terms = Terms { version: Some((version(3), true)), ..Terms::of(old) };
-    then(old.clone(), Head::reinstate_as(terms, Some(old), &Lineage::of(old), (Era(1), 7), [11; 16], &key()))
+    let fence = Head::reinstate_as(terms, Some(old), &Lineage::of(old), (Era(1), 7), [11; 16], &key());
+    then(old.clone(), fence.at_level(Level::TEN, &key()))
 }
 
-/// What is left of B3043.
+/// B3043
 #[test]
-#[should_panic(expected = "it looks like a fork")]
-fn kept_commits_are_proved_after_later_writes_and_another_fence() {
+fn kept_commits_are_proved_after_later_writes_and_other_fences() {
     let (old, segment) = (grown(&created(), "a"), SegmentId { generation: 7, random: [7; 16] });
     let kept = with_a_tail_kept(&old);
     let written = then(kept.clone(), kept.anchor(Version { segment, ..version(4) }, &key()));
-    assert!(
-        Lineage::of(&grown(&written, "1")).covers(&Lineage::of(&grown(&old, "a"))),
-        "it looks like a fork"
-    );
+    let booted = grown(&written, "121212");
+    let again = then(booted.clone(), reinstated(&booted, &booted, 2, 99));
+    for Head { fence, .. } in [grown(&written, "1"), booted, again] {
+        let fence = Record::parse(fence.bytes().clone()).unwrap();
+        let later = Lineage::of(&Head::join(fence.clone(), fence).unwrap());
+        let covers = |steps| later.covers(&Lineage::of(&grown(&old, steps)));
+        assert_eq!(["a", "aa", "aaa"].map(covers), [true, true, false]);
+    }
+}
+
+/// What is left of B3043. No record says that the later segment goes on from that commit.
+#[test]
+#[should_panic(expected = "it looks like a fork")]
+fn kept_commits_that_went_on_in_a_new_segment_are_proved() {
+    let (old, segment) = (grown(&created(), "a"), SegmentId { generation: 1, random: [6; 16] });
+    let terms = Terms { version: Some((Version { segment, ..version(3) }, true)), ..Terms::of(&old) };
+    let fence = Head::reinstate_as(terms, Some(&old), &Lineage::of(&old), (Era(1), 7), [11; 16], &key());
+    let kept = Lineage::of(&then(old.clone(), fence.at_level(Level::TEN, &key())));
+    assert!(kept.covers(&Lineage::of(&grown(&old, "a"))), "it looks like a fork");
 }
 
 /// B3043
