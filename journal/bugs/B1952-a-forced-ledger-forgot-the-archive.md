@@ -18,12 +18,14 @@ A deletion asks the tenant's owner too, which remembers every archive that it ha
 
 The first fix asked only while the register was empty, and only about running archivers. One archive's return then hid the others, and a timer's archive was forgotten. Asking always had been rejected, since a host remembered an id for 10 s after its retirement. The register now says which of those to leave out.
 
+An archiver calls only the owners that it finds, so a host whose first tenant came after the last round still knew nothing. A host that knows of no archive now reads the register whenever it begins to serve a tenant. One that knows of any was already reading it every 5 s, for retirements, and now takes new ids from it too.
+
 ## Test
 
 `pytest tests/clients -k B1952`.
 
 ## Cost
 
-One more question for each deletion.
+One more question for each deletion. In a fleet with no archive, one small read after a boot, which boots side by side share. An idle host sends nothing more.
 
-A host keeps the ids in `<disk>/archives`, and saves a new one in the background. An owner that has never been told of an archive's points, or has lost that file, knows nothing of it. So the steps for forcing a ledger still end with a round for each.
+A host keeps the ids in `<disk>/archives`, and saves a new one in the background. If the ledger is lost before that, or with that file, no record of the archive is left in the fleet. So the steps for forcing a ledger still end with a round for each.

@@ -157,7 +157,7 @@ def test_an_archiver_that_cannot_reach_a_tenants_group_is_waited_for(labs: Labs)
         assert min(pool.map(write_and_delete, lab.tenants)) > 1
 
 
-@pytest.mark.bug("B1952", open="the archive is passed over")
+@pytest.mark.bug("B1952")
 def test_a_deletion_waits_for_an_archive_that_neither_the_ledger_nor_its_owner_knows(labs: Labs) -> None:
     Archive.beside(lab := labs.start(hosts=1, tenants=0)).once()
     lab.admin("tenant", "create", "later")

@@ -1,4 +1,4 @@
-//! The archives that have told this host of their points, until they are retired.
+//! The archives that this host has found in the register or that have told it of their points, until they are retired.
 //!
 //! `<disk>/archives` keeps their ids, since a ledger that loses its disks forgets them, and a deletion must still wait for
 //! each. A fleet that has never had an archive has no such file.
@@ -23,18 +23,31 @@ pub(super) fn start(env: Arc<Env>, disk: PathBuf) -> Archives {
     let archives = Archives::default();
     let kept = futures::future::join(
         keep(env.clone(), disk, archives.clone()),
-        drop_retired(env.clone(), archives.clone()),
+        follow_register(env.clone(), archives.clone()),
     );
     env.succession.spawn(env.stopping.clone().run_until_cancelled_owned(kept).map(drop));
     archives
 }
 
-async fn drop_retired(env: Arc<Env>, archives: Archives) {
-    let mut changes = archives.subscribe();
-    while changes.wait_for(|it| !it.is_empty()).await.is_ok() {
+/// An archiver calls only the owners that it finds. So a host that knows of no archive reads the register when it gets a tenant.
+async fn follow_register(env: Arc<Env>, archives: Archives) {
+    let (mut changes, mut boots) = (archives.subscribe(), env.booted.subscribe());
+    loop {
+        tokio::select! {
+            biased;
+            _ = boots.changed() => {}
+            () = changes.wait_for(|it| !it.is_empty()).map(drop) => {}
+        }
         let register = env.ledger.archive_register(FIRST_GROUP).await;
-        archives.send_if_modified(|ids| ids.extract_if(.., |id| register.is_retired(*id)).count() > 0);
-        sleep(PAUSE).await;
+        archives.send_if_modified(|ids| {
+            let before = ids.clone();
+            ids.extend(register.archives.keys());
+            ids.retain(|id| !register.is_retired(*id));
+            *ids != before
+        });
+        if !archives.borrow().is_empty() {
+            sleep(PAUSE).await;
+        }
     }
 }
 
