@@ -14,9 +14,9 @@ Linux dates a file before the call, and sends nothing for a thread that has been
 
 ## Fix
 
-The run no longer predicts which files were dated. Each sync of the open files reports those whose time has changed. At a file's last close, its times are read unless one thread has written it and still lives.
+The run no longer predicts which files were dated. Each sync of the open files reports those whose time has changed. At the last close of a file that could be written, its times are read.
 
-One case is left: a file whose only writer is killed in its first write, and which is closed before the next collection. Covering it would cost a lookup for each file that is opened and not written.
+At first they were not read if nobody was known to have written it, or only one thread that still lived. But a thread that is killed in its first write is never known, so 200 of those still showed it.
 
 ## Test
 
@@ -24,7 +24,7 @@ One case is left: a file whose only writer is killed in its first write, and whi
 
 ## Cost
 
-One `statx` for each open file in each collection, with no call to the volume. One `readlink` at each last close of a written file, and one lookup if several threads wrote it.
+One `statx` for each open file in each collection, with no call to the volume. One lookup, in the next collection, for each file that was open for writing and has been closed.
 
 ## What failed
 

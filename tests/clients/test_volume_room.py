@@ -506,6 +506,26 @@ for number in range(20):
     assert runner.output(python(work + show)) == runner.output(python(show))
 
 
+@pytest.mark.bug("B3028")
+def test_a_time_that_a_process_has_set_as_it_was_killed_in_its_first_write_is_kept(runner: Runner) -> None:
+    work = """
+import mmap, os, time
+turn = mmap.mmap(-1, 1)
+for number in range(200):
+    turn[0] = 0
+    if not (worker := os.fork()):
+        file = os.open(str(number), os.O_RDWR | os.O_CREAT)
+        time.sleep(0.005)
+        turn[0] = 1
+        os.posix_fallocate(file, 0, 5000), time.sleep(60)
+    while not turn[0]:
+        pass
+    os.kill(worker, 9), os.waitpid(worker, 0)
+"""
+    show = "import os; print([os.stat(name).st_mtime_ns for name in sorted(os.listdir())])"
+    assert runner.output(python(work + show)) == runner.output(python(show))
+
+
 @pytest.mark.bug("B3057")
 def test_an_overdraft_of_room_that_was_given_stops_no_rewrite(labs: Labs) -> None:
     lab = labs.start()

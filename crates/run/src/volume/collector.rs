@@ -107,11 +107,11 @@ impl Volume {
     }
 
     /// Notes the end of a handle. Says whether the file's blocks have thereby become certain.
-    pub(super) fn release(&self, inode: u64, access: Access, lives: impl FnOnce(u32) -> bool) -> bool {
+    pub(super) fn release(&self, inode: u64, access: Access) -> bool {
         let state = &mut *self.shared.state.lock();
         let handles = &mut state.mounted.handles;
         let hid_stores = handles.may_hide_stores(inode);
-        handles.release(inode, access, lives);
+        handles.release(inode, access);
         // The syncer's own handle would keep a deleted file alive.
         let was_last_writer = access.writes() && !handles.is_writable(inode);
         if was_last_writer {

@@ -11,7 +11,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rustix::fs::{Mode, OFlags, openat, readlinkat};
+use rustix::fs::{Mode, OFlags, openat};
 use tokio::{runtime::Handle, time::Instant};
 
 use super::spin;
@@ -76,11 +76,6 @@ impl Callers {
         let status = self.read_apart(thread, "status", bytes_as_text).await.unwrap_or_default();
         let pending = status.lines().find_map(|line| hexadecimal(line.strip_prefix("SigPnd:")?.trim()));
         pending.is_some_and(|signals| signals & 1 << (libc::SIGKILL - 1) != 0)
-    }
-
-    /// A thread gives up its root before its files are released. This look waits for nothing.
-    pub fn lives(&self, thread: u32) -> bool {
-        readlinkat(&self.processes, format!("{thread}/root"), []).is_ok()
     }
 
     /// Whether the thread is sure to be in no call that writes. It does not wait for one that runs, but does for an `exec`.

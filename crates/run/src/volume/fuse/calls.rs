@@ -247,7 +247,7 @@ impl Filesystem for Mount {
         reply: ReplyEmpty,
     ) {
         self.start(|served| async move {
-            if served.volume.release(inode.0, access(handle), |thread| served.callers.lives(thread)) {
+            if served.volume.release(inode.0, access(handle)) {
                 served.expire_attributes(inode.0);
             }
             reply.ok();

@@ -93,18 +93,16 @@ impl Handles {
         }
     }
 
-    /// The kernel dates a file before each write, and sends us nothing for a thread that has been killed. So its times
-    /// are certain only if its one writer `lives`.
-    pub fn release(&mut self, number: u64, access: Access, lives: impl FnOnce(u32) -> bool) {
+    /// The kernel dates a file before each write, and sends us nothing for a thread that has been killed. So the times
+    /// of a file that could be written are read once it is closed.
+    pub fn release(&mut self, number: u64, access: Access) {
         if access.writes()
             && let Some(file) = self.writable.get_mut(&number)
         {
             file.handles -= 1;
             file.mappable_handles -= u64::from(access == Access::Both);
             if file.handles == 0 {
-                if file.writers == Threads::Any || matches!(file.writers, Threads::One(it) if !lives(it)) {
-                    self.undated.entry(number).or_default();
-                }
+                self.undated.entry(number).or_default();
                 self.writable.remove(&number);
             }
         } else if access == Access::Read
