@@ -1,4 +1,4 @@
-# B1700: a bad block keeps a copy that nobody needs
+# B1700: a bad block kept a copy that nobody needs
 
 ## Found by
 
@@ -12,19 +12,22 @@ A mirror had a bad block and was replaced. It then kept its whole copy of the te
 
 The fix of [B1201](B1201-unreadable-files-passed-for-examined.md) keeps a copy while the end of any of its segments cannot be read.
 
-## Still open
+## Fix
 
-No fix was built. The unread bytes could be the only trace of writes that a rewound ledger has lost, and no readable byte tells that case from this one. B1201's fix stays, since a silent loss is worse than wasted room.
+A file that is no longer than a published version says has nothing beyond that version, whether or not it can be read. A host asked that only of the newest version, whose commits a replaced mirror never gets. It now asks it of each fence's version too.
 
-`tenant discard` removes the copy, and so does the tenant's deletion.
+## What is left
+
+The copy stays if the unread file is longer than any fence shows, as after a failover that cut a commit off. Those bytes could be the only trace of writes that a rewound ledger has lost, and no readable byte tells that case from this one.
+It also stays if the bad block is in an older segment, and the host lacks the fence's commit that lists it. `tenant discard` removes the copy, and so does the tenant's deletion.
 
 ## Test
 
-`pytest tests/clients -k B1700` is expected to fail. It passes on 0.7.0, and without the bad block.
+`pytest tests/clients -k B1700`.
 
 ## Cost
 
-The copy's room, until the operator discards it. The simulator's check is unchanged, so a long campaign now and then fails with "keeps".
+One read of the ledger's fences each time that a folder with an unread segment is examined. The simulator's check is unchanged, so a long campaign may still fail with "keeps".
 
 ## What failed
 

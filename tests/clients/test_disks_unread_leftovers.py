@@ -9,9 +9,7 @@ from test_ledger_unread import empty_the_log, start_with_a_bad_block
 from waiting import eventually, within
 
 
-@pytest.mark.parametrize(
-    "has_a_bad_block", [False, pytest.param(True, marks=pytest.mark.bug("B1700", open="the copy stays"))]
-)
+@pytest.mark.parametrize("has_a_bad_block", [False, pytest.param(True, marks=pytest.mark.bug("B1700"))])
 def test_a_replaced_mirrors_copy_goes(labs: Labs, has_a_bad_block: bool) -> None:
     lab = labs.start(hosts=4, tenants=1)
     tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))

@@ -150,7 +150,11 @@ impl Env {
                     Ok(head) if self.is_stranger_to(&head).await => {
                         self.mirrors.unexamined().remove(&name);
                     }
-                    Ok(head) => drop(self.examine(&head, Occasion::Background).await),
+                    Ok(head) => {
+                        if let Ok(false) = self.examine(&head, Occasion::Background).await {
+                            drop(self.pass_what_fences_include(&head).await);
+                        }
+                    }
                     Err(Error::NoSuchTenant) => drop(self.mirrors.unexamined().remove(&name)),
                     Err(_) => {}
                 }
@@ -161,6 +165,16 @@ impl Env {
             }
             let _ = timeout(retry.pause(), self.mirrors.newly_unexamined()).await;
         }
+    }
+
+    /// A segment that ends no later than the version of one of the ledger's fences hides nothing, though it cannot be read. The head
+    /// shows that only to a host which has its newest commits.
+    async fn pass_what_fences_include(&self, head: &Head) -> Result<(), Error> {
+        let fences = timeout(self.limits.boot_wait, self.ledger.fences(head)).await;
+        let versions = fences.into_iter().flatten().flatten().map(|it| it.version()).collect();
+        let folder = self.folder_of(head)?;
+        let pass = move || folder.pass_segments_before(versions);
+        self.machine.blocking(|| contained(pass)).await.map_err(Error::try_again)
     }
 
     /// Whether this host has neither the key nor any file of the tenant. The folder of its name is then another's.

@@ -56,6 +56,19 @@ impl Folder {
         Ok(endings)
     }
 
+    /// Blocking. Counts the segments that are all in the past of some published version as examined, whether or not they can be read.
+    pub fn pass_segments_before(&self, mut versions: Vec<Version>) -> Result<(), Error> {
+        let all = self.unexamined()?;
+        versions.retain(|version| all.iter().any(|it| it.segment.generation == version.segment.generation));
+        versions.dedup();
+        for version in versions {
+            let past = self.past(&version, all.iter().map(|it| it.segment));
+            let passed = all.iter().filter(|it| !it.has_unread_file && past.covers(it.segment, it.bytes()));
+            self.note_examined(&Vec::from_iter(passed.copied()));
+        }
+        Ok(())
+    }
+
     pub(super) fn ending(&self, segment: SegmentId, voids: &[Digest]) -> Result<Ending, Error> {
         let Some(file) = self.view(segment)? else { return Ok(Ending::default()) };
         let size = file.size()?;
