@@ -41,6 +41,13 @@ A kill between a write and its sync is covered by [B810](B810-files-put-back-wer
 
 `bytes_that_were_healed_before_a_kill_are_durable_though_an_old_note_comes_back`, in `checks/sim/tests/stories/regressions.rs`. It fails without the fix, with the seed's error.
 
+## Why the rest has no fix
+
+After the failed sync and the old note's return, every call gives what it gave before the disk was emptied: the same note, sizes and bytes, and a sync that succeeds. Only a read past the page cache differs, and that is the scrub.
+Cutting the file back when its sync fails would not do, since the host chooses when to kill the process. Nor would a number in the ledger. Only a hostile host puts one old file back, and that host can as well answer a sync that it has not done, which leaves the same disk under any design.
+
+`bytes_whose_sync_failed_are_not_held_though_an_old_note_comes_back`, in `crates/store/tests/failures.rs`, shows it and is expected to fail.
+
 ## A limit
 
 What a failed sync leaves is [stated in the runbook](../../docs/operators.md#the-scrub-is-behind). Giving the note a number that the ledger keeps would refute it, at the price of a ledger write for each note, to guard one copy against a host that may as well delete it.
