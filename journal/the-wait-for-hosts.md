@@ -12,14 +12,14 @@ The model had the same blind spot: its property began "once a host that knows ha
 |---|---|
 | Hold every link while any landmark is being judged | It loses to a host whose link is a few milliseconds slower |
 | Wait after every election | An election would cost a dead host's wait, and hosts can cause elections |
-| Always wait a fixed time after most replicas start | It needs no list of hosts, but every power cut would cost all of it |
+| Always wait a fixed time after most replicas start | It needs no list of hosts, but every power cut costs all of it. Rejected at first, and [built later](#why-it-never-ends-early), on top of the last row |
 | A new record that says the wait is over | It needs level 10, so it would protect nobody until `upgrade finish` |
 | **Withhold the muster** | Built. The log already names the members' starts, and a group cannot go back while most of those run on. So a leader names new starts only once it has heard the hosts, and each replica holds its links until the log names a majority of the present ones. Nothing new is sent or stored |
 
 The limit is 3 s, which is also the grace that a new leader gives hosts before it calls one silent. So a dead owner's tenants would not have moved any sooner.
 Followers count that time too, because the usual leader often takes over just after a start.
 
-A forcing ends the wait, since it makes everything wait for every host. The operator's does so only once the command has named the hosts ([B3031](bugs/B3031-an-empty-host-ended-the-roll-call.md)).
+At first the wait ended once every known host was judged, or the group was forced, or the operator had named the hosts ([B3031](bugs/B3031-an-empty-host-ended-the-roll-call.md)).
 
 I nearly counted a host as judged on its first message. Its links open before it has read `heads`, so that message was empty. It now sends none until it has read the file.
 
@@ -41,7 +41,29 @@ A watching host's word on which replicas it can reach is not counted, or idle ho
 The rule was first put as "every host that the group or any judged host knows". With every host watching, the second part needs no message: a judged host that knows of a host which the group has lost has itself heard a lost entry, and forces the group.
 I thought that this covered every newcomer, unless the others crashed within seconds of its first start. It does not: if they have gone back too, or have been down since, nobody who is judged knows of it ([B3290](bugs/B3290-the-wait-misses-a-host-that-joined-since.md)).
 
+## Why it never ends early
+
+Take two histories. In one, the whole fleet loses power and comes back. In the other, the ledger and those hosts come back on copies, and one more host, which joined after the copies, arrives 2.9 s later. Until then every disk and message is the same. So whatever answers sooner in the first answers wrongly in the second.
+Only something that no copy has can tell them apart:
+
+| Option | Verdict |
+|---|---|
+| A known host whose process has run on vouches for the group | It may have been cut off since the copy. To it, that looks like the ledger's outage |
+| A newcomer is served only once a known host has heard of it | A fleet whose hosts have all died could take no new one without an operator. And a power cut leaves no such process |
+| A newcomer waits 5 s, and a log whose last entry is younger than that needs no wait | Whole, but it trusts the replicas' wall clocks, which a restored machine brings back too. It adds two timers, and helps only an outage of under 5 s. Machines take longer to boot |
+| Count the 3 s from the replicas' start | It gains only the election, and takes that from the hosts |
+| **Always wait** | Built. It removes the set of judged hosts, both flags and `Gathering` |
+
+The outage is 3 s longer. A request that arrives once the replicas run is only delayed. One that has already waited over a second runs out of time, as it would have in any longer outage. By the argument above, no whole fix spares it.
+
+A new group is spared. It has no tenant to serve wrongly, and every test begins with one.
+
+I meant to spare a survivor's restart too, in a group of three with one member excused, by counting that member as running on. It changed nothing: the other survivor then starts again by itself, since no peer would remember if it had been replaced.
+That is also why its process cannot vouch for the group. It may be an old machine that was cut off, while its replacement committed entries with a peer whose disk has now gone back. So that restart waits too, and its group answers after 3.4 s, where it took under 1 s.
+
 ## The model
 
-`noticing` now has the wait, links that a host leaves, a file that is unread and later mended, the loss of every disk, and several landmarks for a host. It calls `Gathering` and `Landmarks`.
-It refutes five more shortcuts, which are B3029, B3030, B3031, B3036 and B2700. It still has no commits: an old owner's write is admitted by the same testimony as its read, and the model of a forcing has the rest.
+`noticing` now has the wait, links that a host leaves, a file that is unread and later mended, the loss of every disk, and several landmarks for a host. It calls `Landmarks`.
+It refutes five more shortcuts, which are B3029, B3030, B3031, B3036 and B2700. It missed B3290, because it waited only where the ledger knew both hosts. It now refutes that too.
+
+It has commits, whose anchors no landmark shows. It finds the old owner's acknowledged write of B3029, and that a check after a forcing must ask the holders. It has no followers, so B3292 is to it the same as B3030.

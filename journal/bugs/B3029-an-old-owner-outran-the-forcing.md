@@ -14,12 +14,12 @@ A link was served once its own host's landmarks had passed. Another host's forci
 
 ## Fix
 
-After most replicas have started together, the group [waits for its hosts](../the-wait-for-hosts.md), for 3 s at most. It does not wait for a host that it has lost, which is [B3290](B3290-the-wait-misses-a-host-that-joined-since.md).
+After most replicas have started together, the group [waits for its hosts](../the-wait-for-hosts.md), for 3 s. At first it did not wait for a host that it had lost, which was [B3290](B3290-the-wait-misses-a-host-that-joined-since.md).
 
 ## Test
 
-`nobody_is_confirmed_or_witnessed_before_a_slow_host_that_knows_is_heard` and `only_a_power_cut_with_a_dead_host_costs_the_wait` in `crates/ledger/tests/ledger/gathering.rs`. The model's flaw `WaitsForNobody`.
+`nobody_is_confirmed_or_witnessed_before_a_slow_host_that_knows_is_heard` and `only_a_restart_of_most_replicas_costs_the_wait` in `crates/ledger/tests/ledger/gathering.rs`. The model's flaw `WaitsForNobody`.
 
 ## Cost
 
-After a power cut with a dead host, every call to the ledger waits 3 s, the operator's too. A replica of 0.9.0 does not wait, so the promise holds once all replicas are upgraded.
+After a power cut, every call to the ledger waits 3 s, the operator's too. A replica of 0.9.0 does not wait, so the promise holds once all replicas are upgraded.

@@ -14,7 +14,7 @@ A group with no history listed no host, so one inventory that named no other com
 
 ## Fix
 
-`ledger force` gives each group the hosts of `admin.toml`, and the group answers nobody before it has them, or for 3 s. From level 10, a later inventory also calls the hosts that the group has lost. Level 8 is gone.
+`ledger force` gives each group the hosts of `admin.toml`, which it takes while it waits for its hosts. From level 10, a later inventory also calls the hosts that the group has lost. Level 8 is gone.
 
 The list travels as the leader's own `Enrol`, so it needs no new message. It could not wait for level 10, since a group with no history does not know the level.
 

@@ -116,7 +116,7 @@ def test_a_command_takes_no_fence_of_the_newest_disks_for_its_own(labs: Labs) ->
         eventually("it is suspended", lambda: "SUSPENDED" in str(lab.ask(tenant, "GET", "k")))
 
 
-@pytest.mark.bug("B3290", open="the old value is served")
+@pytest.mark.bug("B3290")
 def test_a_host_that_joined_after_the_copy_is_heard_before_anybody_is_served(labs: Labs) -> None:
     folder, flags = labs.new_folder(), ("--copies=1", "--ledger-groups=1", "--tenants=0", "--threads=2")
     with running(folder, *flags, "--hosts=1") as fleet:
@@ -164,7 +164,7 @@ def test_a_repeated_deletion_spares_a_stranger_who_has_a_lost_tombstones_name(la
     lab.admin(*repeat, "--id", lab.id_of("acme"))
 
 
-@pytest.mark.bug("B3292", open="the old value is served")
+@pytest.mark.bug("B3292")
 def test_a_host_that_misses_one_replica_is_heard_before_anybody_is_served(labs: Labs) -> None:
     """It shows only if that replica wins the election."""
     lab = labs.start("--copies=1", "--ledger-groups=1", hosts=3, tenants=0)

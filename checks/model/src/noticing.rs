@@ -2,17 +2,20 @@
 //!
 //! Two hosts share one tenant, and one name that host 1 may take. Either may change the tenant, as a stand-in does, and then
 //! only that host knows. Hosts stop, and come back with any landmark that they have ever had. A leader may lag behind what is
-//! committed, and a deposed one goes on answering. `forcing` covers the commits, and what the operator is offered.
+//! committed, and a deposed one goes on answering. `forcing` covers what the operator is offered.
 //!
-//! After a rewind the group waits for the hosts that it knows. That wait may run out once each that runs and keeps a link has been
-//! judged. A host may start with its file unread, and be mended later.
+//! Host 0 owns the tenant, and host 1 mirrors it. A commit is on both disks, and only the witnesses have its anchor. So no landmark
+//! shows it, and a host cannot tell its loss from a crash until the group is forced.
 //!
-//! The leader's sentence and its wait, the roll call, a host's landmarks and the hosts' ruling are the product's own.
+//! After a rewind the group waits for its hosts. That wait may run out once each that runs and keeps a link has been judged, whether
+//! or not the group knows it. A host may start with its file unread, and be mended later.
+//!
+//! The leader's sentence, the roll call, a host's landmarks and the hosts' ruling are the product's own.
 
 use std::collections::BTreeSet;
 
 use keelbox_chain::{Asker, Evidence, HostName, Loss, Milestone, Ruling, TenantId, TenantName};
-use keelbox_ledger::{Epochs, Gathering, HOSTS_WAIT, Position, RollCall, Sentence, StartId, Timeline};
+use keelbox_ledger::{Epochs, Position, RollCall, Sentence, StartId, Timeline};
 use keelbox_ledger_client::{ForceId, Inventory, Landmark, Landmarks, protocol::Term};
 use stateright::{Model, Property};
 
@@ -40,9 +43,13 @@ pub enum Flaw {
     CallsOnlyListedHosts,
     /// The check after a forcing hears only the tenant's holder (B1401).
     StandInIsNotAsked,
+    /// The check after a forcing does not ask the holders for their commits.
+    CommitsAreNotAsked,
     /// A group serves each host as soon as it has judged that one (B3029).
     WaitsForNobody,
-    /// A host has no link to a group unless it has calls for it (B3030).
+    /// A group waits only for the hosts that it knows (B3290).
+    WaitsForKnownHosts,
+    /// A host has no link to a group unless it has calls for it (B3030), or none to its leader (B3292).
     HostLeavesGroup,
     /// A group that has lost its disks is not told which hosts there are (B3031).
     IsToldNoHosts,
@@ -59,6 +66,8 @@ pub struct Budget {
     pub ticks: u8,
     /// Of the tenant, or the creation of the other.
     pub changes: u8,
+    /// With any, writes take the place of reads.
+    pub commits: u8,
     pub elections: u8,
     pub power_cuts: u8,
     pub copies: u8,
@@ -71,9 +80,10 @@ pub struct Budget {
     pub losses: u8,
     /// Starts with an unread file.
     pub bad_reads: u8,
-    /// The ledger has known host 1 from the beginning, and running hosts reach it in time. Otherwise its wait has run out
-    /// before any does.
+    /// The ledger has known host 1 from the beginning.
     pub knows_both: bool,
+    /// Running hosts reach it in time. Otherwise its wait has run out before any does.
+    pub are_in_time: bool,
 }
 
 pub struct Noticing {
@@ -85,6 +95,7 @@ pub const QUIET: &str = "no election, crash or power cut forces a group";
 pub const ONCE: &str = "a log has no more forcings than there have been rewinds";
 pub const FRESH: &str =
     "once a host that knows of a rewind has been answered or waited for, no old state is served";
+pub const UNFORKED: &str = "once a host that knows of a rewind has been answered or waited for, no write is acknowledged on an old state";
 pub const KEPT: &str =
     "once a host that knows of a rewind has been answered or waited for, no lost name is denied";
 pub const SPENT: &str = "an epoch that a judged host has seen end forces nothing";
@@ -95,6 +106,7 @@ const HOSTS: [usize; 2] = [0, 1];
 enum Deed {
     Tick,
     Change,
+    Anchor,
     Creation,
     /// A fence whose maker has heard the hosts.
     Checked,
@@ -151,10 +163,12 @@ pub struct State {
     applied: usize,
     /// The same for one that does not know that it has been deposed.
     deposed: Option<usize>,
-    /// While the group waits for its hosts, with whether it has lost its disks.
-    wait: Option<(Gathering, bool)>,
+    /// While the group waits for its hosts, with whether the operator has yet to name them.
+    wait: Option<bool>,
     copies: Vec<Log>,
     hosts: [Host; 2],
+    /// The anchors of the commits that have been acknowledged.
+    commits: BTreeSet<Milestone>,
     forcings: u8,
     /// The log that the last rewind has replaced.
     replaced: Log,
@@ -177,8 +191,7 @@ pub enum Step {
     Rewind(usize),
     LoseDisks,
     TellHosts,
-    /// With whether its time has run out.
-    EndWait(bool),
+    EndWait,
     Leave(usize),
     Misread(usize),
     Mend(usize),
@@ -193,6 +206,7 @@ pub enum Step {
     Create,
     Boot,
     ReadByWitnesses,
+    Commit,
     Check(usize),
     Report(usize),
     Deny,
@@ -247,9 +261,6 @@ impl State {
         self.leader += 1;
         self.applied = (self.log.len() - 1).max(1);
         self.hosts.iter_mut().for_each(|it| it.link = Link::Given);
-        if let Some((gathering, _)) = &mut self.wait {
-            *gathering = Gathering::default();
-        }
     }
 
     fn is_unchecked(&self) -> bool {
@@ -259,6 +270,10 @@ impl State {
 
     fn has_lost_a_change_of(&self, host: usize) -> bool {
         self.hosts[host].seen.iter().any(|it| !has(&self.log, *it))
+    }
+
+    fn has_lost_a_commit(&self) -> bool {
+        self.commits.iter().any(|it| !has(&self.log, *it))
     }
 
     fn has_lost_the_name(&self) -> bool {
@@ -271,11 +286,13 @@ impl State {
             self.hosts[host].landmarks.all.iter().chain(&self.hosts[host].regained).any(is_lost);
     }
 
-    fn serve(&mut self) {
+    /// `promise` is what an answer from an old state breaks.
+    fn serve(&mut self, promise: &'static str) {
         self.note_answer_to(0);
         self.has_served_since |= self.is_noticed;
-        if self.is_noticed && HOSTS.iter().any(|&it| self.has_lost_a_change_of(it)) {
-            self.broken = Some(FRESH);
+        let is_old = self.has_lost_a_commit() || HOSTS.iter().any(|&it| self.has_lost_a_change_of(it));
+        if self.is_noticed && is_old {
+            self.broken = Some(promise);
         }
     }
 }
@@ -306,8 +323,7 @@ impl Noticing {
         state.replaced = std::mem::replace(&mut state.log, log);
         (state.deposed, state.is_noticed) = (None, has_lost_disks);
         state.elect();
-        state.wait =
-            (self.budget.knows_both || has_lost_disks).then(|| (Gathering::default(), has_lost_disks));
+        state.wait = (self.budget.are_in_time || has_lost_disks).then_some(has_lost_disks);
     }
 
     /// Of a replica that has `applied` so much.
@@ -343,13 +359,28 @@ impl Noticing {
         };
         let (unheard, heard): (Vec<_>, _) =
             HOSTS.into_iter().filter(is_asked).partition(|&it| state.hosts[it].is_down);
-        let loss =
-            if heard.iter().any(|&it| state.has_lost_a_change_of(it)) { Loss::OneLine } else { Loss::None };
+        let is_ahead =
+            state.is_unchecked() && state.has_lost_a_commit() && !self.has(Flaw::CommitsAreNotAsked);
+        let has_lost = is_ahead || heard.iter().any(|&it| state.has_lost_a_change_of(it));
+        let loss = if has_lost { Loss::OneLine } else { Loss::None };
         require(Evidence { loss, unheard }.judge(Asker::Anyone) == Ruling::Serve)?;
         if state.is_unchecked() {
             state.append(Deed::Checked);
         }
         Some(())
+    }
+
+    /// An owner that was paused through a stand-in's change has testimony only from a ledger that has lost it.
+    fn testify(&self, state: &State) -> Option<()> {
+        let is_open = state
+            .log
+            .iter()
+            .rev()
+            .take_while(|(_, it)| *it != Deed::Checked)
+            .all(|(_, it)| !matches!(it, Deed::Change | Deed::Forcing(..)));
+        let passes = self.sentence(state, state.log.len(), 0, false) == Sentence::Pass;
+        require(state.wait.is_none() && state.hosts[0].is_owner && is_open)?;
+        require(passes || self.has(Flaw::WitnessAsksNoLandmark))
     }
 
     fn take(&self, state: &mut State, step: Step) -> Option<()> {
@@ -378,28 +409,23 @@ impl Noticing {
                 self.start_on(state, vec![(state.leader + 1, forcing)], true);
             }
             Step::TellHosts => {
-                let (gathering, _) = state.wait.as_mut().filter(|it| it.1 && !it.0.is_told_hosts)?;
-                gathering.is_told_hosts = true;
+                require(state.wait.replace(false)?)?;
                 if !self.has(Flaw::IsToldNoHosts) {
                     state.append(Deed::Enrolment);
                 }
             }
-            Step::EndWait(is_late) => {
-                let (mut gathering, has_lost_disks) = state.wait.take()?;
-                let known = self.listed(&state.log);
-                let is_awaited =
-                    |&it: &usize| !state.hosts[it].is_down && !gathering.judged.contains(&name(it));
-                let unjudged = Vec::from_iter(HOSTS.into_iter().filter(is_awaited));
-                if is_late {
-                    let are_in_time = !has_lost_disks && unjudged.iter().all(|&it| state.hosts[it].has_left);
-                    require(are_in_time || self.has(Flaw::WaitsForNobody))?;
-                    gathering.listened = HOSTS_WAIT;
+            Step::EndWait => {
+                require(!state.wait.take()?)?;
+                for host in HOSTS.into_iter().filter(|_| self.budget.are_in_time) {
+                    let Host { is_down, has_left, link, .. } = state.hosts[host];
+                    let is_known = self.listed(&state.log).contains(&name(host));
+                    let is_skipped =
+                        self.has(Flaw::WaitsForNobody) || self.has(Flaw::WaitsForKnownHosts) && !is_known;
+                    if !is_down && link != Link::Passed {
+                        require(has_left || is_skipped)?;
+                        state.note_answer_to(host);
+                    }
                 }
-                require(gathering.is_over(&known, has_lost_disks))?;
-                unjudged
-                    .into_iter()
-                    .filter(|&it| known.contains(&name(it)))
-                    .for_each(|it| state.note_answer_to(it));
             }
             Step::Leave(host) => {
                 require(self.has(Flaw::HostLeavesGroup) && !state.hosts[host].is_owner)?;
@@ -457,14 +483,12 @@ impl Noticing {
                             state.broken = Some(SPENT);
                         }
                         state.forcings += 1;
-                        state.wait.iter_mut().for_each(|it| it.0.is_forced = true);
                         let authors =
                             state.hosts[host].landmarks.all.iter().map(|it| it.entry.author[0]).collect();
                         state.append(Deed::Forcing(ForceId([state.forcings; 8]), ends, authors));
                     }
                 }
                 (state.hosts[host].link, state.hosts[host].has_left) = (Link::Passed, false);
-                state.wait.iter_mut().for_each(|it| _ = it.0.judged.insert(name(host)));
                 state.note_answer_to(host);
             }
             Step::Tell(host) => {
@@ -502,17 +526,16 @@ impl Noticing {
                 spend(&mut state.left.fences)?;
                 self.clear(state, 0)?;
                 state.hosts[0].is_owner = true;
-                state.serve();
+                if self.budget.commits == 0 {
+                    state.serve(FRESH);
+                }
             }
-            // An owner that was paused through a stand-in's change is confirmed only by a ledger that has lost it.
-            Step::ReadByWitnesses => {
-                let is_open = state.log.iter().all(|(_, it)| !matches!(it, Deed::Change | Deed::Forcing(..)));
-                let passes = self.sentence(state, state.log.len(), 0, false) == Sentence::Pass;
-                require(state.wait.is_none())?;
-                require(
-                    state.hosts[0].is_owner && is_open && (passes || self.has(Flaw::WitnessAsksNoLandmark)),
-                )?;
-                state.serve();
+            Step::ReadByWitnesses => self.testify(state).map(|()| state.serve(FRESH))?,
+            Step::Commit => {
+                spend(&mut state.left.commits).and(self.testify(state))?;
+                state.serve(UNFORKED);
+                let anchor = state.append(Deed::Anchor);
+                state.commits.insert(anchor);
             }
             Step::Check(host) => {
                 require(state.left.inventories > 0)?;
@@ -582,6 +605,7 @@ impl Model for Noticing {
             wait: None,
             copies: Vec::new(),
             hosts: Default::default(),
+            commits: BTreeSet::new(),
             forcings: 0,
             replaced: Vec::new(),
             is_noticed: false,
@@ -593,10 +617,11 @@ impl Model for Noticing {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         steps.extend([Step::Tick, Step::Elect, Step::Apply, Step::CutPower, Step::Copy]);
-        steps.extend([Step::LoseDisks, Step::TellHosts, Step::EndWait(false), Step::EndWait(true)]);
+        steps.extend([Step::LoseDisks, Step::TellHosts, Step::EndWait]);
         // The tenant and the name do not touch each other, so a budget need only have the steps of one.
         if self.budget.fences > 0 {
-            steps.extend([Step::Change(0), Step::Change(1), Step::Boot, Step::ReadByWitnesses]);
+            steps.extend([Step::Change(0), Step::Change(1), Step::Boot]);
+            steps.push(if self.budget.commits == 0 { Step::ReadByWitnesses } else { Step::Commit });
         }
         if self.budget.inventories > 0 {
             steps.extend([Step::Create, Step::Deny]);
@@ -630,6 +655,7 @@ impl Model for Noticing {
                 rewinds == 0 || forcings(&it.log).count() <= rewinds.into()
             }),
             Check::always(FRESH, |_, it| it.broken != Some(FRESH)),
+            Check::always(UNFORKED, |_, it| it.broken != Some(UNFORKED)),
             Check::always(KEPT, |_, it| it.broken != Some(KEPT)),
             Check::always(SPENT, |_, it| it.broken != Some(SPENT)),
         ];
@@ -640,6 +666,11 @@ impl Model for Noticing {
         if rewinds > 0 && fences > 0 {
             properties.push(Check::sometimes("a tenant that has lost nothing goes on", |_, it| {
                 it.has_served_since
+            }));
+        }
+        if self.budget.commits > 0 {
+            properties.push(Check::sometimes("a noticed rewind has lost a commit", |_, it| {
+                it.is_noticed && it.has_lost_a_commit()
             }));
         }
         if rewinds > 0 && inventories > 1 {

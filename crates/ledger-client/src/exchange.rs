@@ -245,7 +245,7 @@ impl Exchange {
             }
         }
         self.follow_leader(now);
-        let is_served = self.leader.is_some_and(|it| !self.unreachable().contains(it.term.member.into()));
+        let is_served = self.is_served();
         for number in 0..self.members.len() {
             let Member { link: Some(link), missed } = &self.members[number] else { continue };
             let quiet = match (self.is_attended, self.leads(number)) {
@@ -326,7 +326,16 @@ impl Exchange {
         }
     }
 
-    fn leads(&self, member: usize) -> bool {
+    pub fn is_linked(&self, member: usize) -> bool {
+        self.members[member].link.is_some()
+    }
+
+    /// Whether there is a leader that answers.
+    pub fn is_served(&self) -> bool {
+        self.leader.is_some_and(|it| !self.unreachable().contains(it.term.member.into()))
+    }
+
+    pub fn leads(&self, member: usize) -> bool {
         self.leader.is_some_and(|tenure| usize::from(tenure.term.member) == member)
     }
 

@@ -142,7 +142,7 @@ async fn run(
             given_back: Vec::new(),
             decrees_told: vec![None; members],
             shared: &shared,
-            introduced: None,
+            introduced: vec![None; members],
         };
         driver.take(first);
         poll_fn(|context| driver.poll(context, &mut requests)).await;
@@ -166,8 +166,8 @@ struct Driver<'a> {
     /// For each open link of a host, how much of the roster has been sent on it.
     decrees_told: Vec<Option<usize>>,
     shared: &'a Shared,
-    /// The leader that has been sent this host's landmarks on its present link, and their edition.
-    introduced: Option<(Tenure, u64)>,
+    /// For each link, the edition of this host's landmarks that was last sent on it, and the tenure in which its replica then led.
+    introduced: Vec<Option<(u64, Option<Tenure>)>>,
 }
 
 impl Driver<'_> {
@@ -222,16 +222,16 @@ impl Driver<'_> {
             let mut partial_bytes = link.partial_bytes();
             while let Some(event) = link.poll_event(context, now) {
                 partial_bytes = 0;
-                let is_introduced =
-                    self.introduced.is_some_and(|(it, _)| usize::from(it.term.member) == member);
                 if let Event::Message(ToClient::Passed { edition, landmark }) = event {
-                    if is_introduced && self.around.landmarks[self.number].lock().replace(edition, landmark) {
+                    if self.exchange.leads(member)
+                        && self.around.landmarks[self.number].lock().replace(edition, landmark)
+                    {
                         self.shared.relinked.send_replace(());
                     }
                 } else if let Event::Message(ToClient::Ended(epochs)) = &event {
                     self.around.landmarks[self.number].lock().learn_ended(epochs);
                 } else if let Event::Opened = event {
-                    self.introduced.take_if(|_| is_introduced);
+                    self.introduced[member] = None;
                     let presence = self.around.config.presence.clone();
                     link.send(&ToReplica::Open {
                         presence: presence.filter(|_| !self.around.has_withdrawn.load(Relaxed)),
@@ -271,14 +271,24 @@ impl Driver<'_> {
         }
     }
 
-    /// No batch of a host goes to a leader before this.
+    /// No batch of a host goes to a leader before this. A follower is told on each new link, and of news while no leader answers.
     fn introduce(&mut self) {
-        let is_due = self.around.has_recalled.load(SeqCst);
-        let Some(tenure) = self.exchange.leader().filter(|_| is_due) else { return };
+        if !self.around.has_recalled.load(SeqCst) {
+            return;
+        }
         let Landmarks { all, edition, .. } = &*self.around.landmarks[self.number].lock();
-        if self.introduced.replace((tenure, *edition)) != Some((tenure, *edition)) {
-            let message = ToReplica::Landmarks { edition: *edition, landmarks: all.clone() };
-            self.links[usize::from(tenure.term.member)].send(&message);
+        for (member, told) in self.introduced.iter_mut().enumerate() {
+            let tenure = self.exchange.leader().filter(|_| self.exchange.leads(member));
+            let is_due = match told {
+                _ if !self.exchange.is_linked(member) => false,
+                _ if tenure.is_some() => *told != Some((*edition, tenure)),
+                Some((told, _)) => told != edition && !self.exchange.is_served(),
+                None => !all.is_empty(),
+            };
+            if is_due {
+                *told = Some((*edition, tenure));
+                self.links[member].send(&ToReplica::Landmarks { edition: *edition, landmarks: all.clone() });
+            }
         }
     }
 

@@ -25,7 +25,7 @@ use keelbox_ledger_client::{
 pub use raft::Position;
 pub use recovery::{Outvoted, Probe, Recovery, Replaced, View};
 pub use replica::{Replica, ReplicaConfig, Retention, Superseded};
-pub use rewinds::{Epochs, Gathering, HOSTS_WAIT, RollCall, Sentence};
+pub use rewinds::{Epochs, HOSTS_WAIT, RollCall, Sentence};
 pub use standings::{Standing, Standings};
 pub use state::{Change, Command, State};
 pub use store::has_every_frame;

@@ -1,21 +1,27 @@
-//! Judging a host's landmarks, before anything else is taken from its link, and [waiting for all hosts](Gathering) before that.
+//! Judging a host's landmarks, before anything else is taken from its link, and the [wait](HOSTS_WAIT) for all hosts before that.
 //!
-//! A leader that lacks one records a forcing. A witness only withholds its testimony, until it has the entry or that record.
+//! A leader that lacks one records a forcing, and a follower passes it on to its leader. A witness withholds its testimony, until it
+//! has the entry or that record.
 
 use std::{io, time::Duration};
 
-use keelbox_chain::HostName;
+use keelbox_chain::{HostName, Owner};
 use keelbox_ledger_client::{ForceId, Greeting, Landmark, protocol::Rewind};
-use keelbox_machine::planted::{self, Bug};
-use parking_lot::Mutex;
+use keelbox_machine::{
+    level::Level,
+    planted::{self, Bug},
+};
+use openraft::async_runtime::WatchReceiver;
 use tokio::{
     sync::{RwLock, SetOnce},
     time::{Instant, sleep},
 };
 
-use super::{election::LOYALTY, incarnation::Incarnation, leader::Leader, rounds::ASK_AGAIN};
+use super::{
+    election::LOYALTY, incarnation::Incarnation, leader::Leader, messages::Request, rounds::ASK_AGAIN,
+};
 use crate::{
-    Gathering, Sentence,
+    HOSTS_WAIT, Sentence,
     protocol::{Answer, HEARTBEAT, Write},
 };
 
@@ -23,7 +29,6 @@ const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct WaitForHosts {
-    pub gathering: Mutex<Gathering>,
     /// Each judgement shares it, so that the wait does not end amid one.
     judging: RwLock<()>,
     /// A start that runs on cannot go back, so this is set for good.
@@ -33,8 +38,8 @@ pub(super) struct WaitForHosts {
 impl Incarnation {
     /// Ends at once unless most of the group has started together. Whichever replica leads ends it, with a muster.
     pub async fn wait_for_hosts(&self) -> ! {
-        let WaitForHosts { gathering, judging, ended } = &self.wait;
-        let mut looked = Instant::now();
+        let WaitForHosts { judging, ended } = &self.wait;
+        let (mut looked, mut listened) = (Instant::now(), Duration::ZERO);
         loop {
             let starts = self.recovery.lock().starts().clone();
             if self.store.state.lock().stored.rewinds.muster.is_of(&starts)
@@ -46,17 +51,15 @@ impl Incarnation {
                 (self.leader.borrow().clone(), std::mem::replace(&mut looked, Instant::now()).elapsed());
             // Followers count too, so that no election lengthens the wait. A pause of this process heard nobody.
             if leader.is_some() || self.led_at.lock().is_some_and(|at| at.elapsed() < LOYALTY) {
-                gathering.lock().listened += passed.min(HEARTBEAT);
+                listened += passed.min(HEARTBEAT);
             }
-            let is_over = || {
-                let (known, is_forced) =
-                    (self.store.state.lock().known_hosts(), !self.debts.lock().is_empty());
-                gathering.lock().is_over(&known, is_forced)
-            };
-            if let Some(leader) = leader.filter(|_| is_over()) {
+            let is_new = || self.debts.lock().is_empty() && self.store.state.lock().is_new();
+            if let Some(leader) = leader.filter(|_| listened >= HOSTS_WAIT || is_new()) {
                 let _alone = judging.write().await;
-                let hosts = leader.presence.lock().hosts().cloned().collect();
-                if leader.submit(vec![Write::Muster(starts, hosts)]).await.is_ok() {
+                let hosts = Vec::from_iter(leader.presence.lock().hosts().cloned());
+                // A roll call must not begin without a host that has only just been heard.
+                let writes = vec![Write::Enrol(hosts.clone()), Write::Muster(starts, hosts)];
+                if leader.submit(writes).await.is_ok() {
                     continue;
                 }
             }
@@ -77,7 +80,7 @@ impl Incarnation {
         loop {
             let sentence = self.store.state.lock().judge(landmarks, is_confirmed);
             match sentence {
-                Sentence::Pass => break,
+                Sentence::Pass => return Some(()),
                 Sentence::Confirm => is_confirmed = leader.submit(Vec::new()).await.ok().map(|_| true)?,
                 Sentence::Force(ends) => {
                     let id = ForceId(self.group.process.machine.random());
@@ -86,7 +89,6 @@ impl Incarnation {
                     let writes =
                         vec![Write::Enrol(vec![host.clone()]), Write::Rewound(Rewind { id, ends, chains })];
                     if leader.submit_collected(writes, Vec::new()).await.ok()?[1] == Answer::Flag(true) {
-                        self.wait.gathering.lock().is_forced = true;
                         tracing::warn!(
                             group = self.group.number,
                             "a host has shown that the group has gone back"
@@ -95,8 +97,32 @@ impl Incarnation {
                 }
             }
         }
-        self.wait.gathering.lock().judged.insert(host);
-        Some(())
+    }
+
+    /// For a host that may reach only followers. Returns once a leader has judged it, or need not.
+    pub async fn pass_on(&self, owner: &Owner, landmarks: &[Landmark]) {
+        while !self.store.state.lock().has_judged(&owner.host, landmarks) {
+            // This replica may only be a moment behind.
+            sleep(ASK_AGAIN).await;
+            let leader = self.raft.get().and_then(|it| it.metrics().borrow_watched().current_leader);
+            if let Some(leader) = leader.map(usize::from).filter(|&it| it != self.group.me)
+                && self.group.process.machine.levels.allow(Level::TEN)
+                && !self.store.state.lock().has_judged(&owner.host, landmarks)
+                && self
+                    .call(&self.calls, leader, Request::Judge(owner.clone(), landmarks.to_vec()))
+                    .await
+                    .is_ok()
+            {
+                break;
+            }
+        }
+    }
+
+    /// Answers [`pass_on`](Self::pass_on). `None` unless this replica leads.
+    pub async fn judge_passed_on(&self, owner: Owner, landmarks: &[Landmark]) -> Option<()> {
+        let leader = self.leader.borrow().clone()?;
+        leader.presence.lock().hear_of(&owner);
+        self.judge_landmarks(&leader, owner.host, landmarks).await
     }
 
     /// Returns once `host` may count on this start's testimony, as soon as the witness has obeyed its orders so far.

@@ -3,8 +3,8 @@
 use std::io;
 
 use bytes::Bytes;
-use keelbox_chain::{Generation, TenantId};
-use keelbox_ledger_client::{Forcing, StartId, Starts};
+use keelbox_chain::{Generation, Owner, TenantId};
+use keelbox_ledger_client::{Forcing, Landmark, StartId, Starts};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -92,6 +92,8 @@ pub(super) enum Request {
         id: u64,
         offset: u64,
     },
+    /// From level 10 on. The landmarks that a host has given a follower.
+    Judge(Owner, Vec<Landmark>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -123,6 +125,7 @@ pub(super) enum Reply {
         /// It has lost a disk too, and has yet to make its own copies.
         is_lacking: bool,
     },
+    Judged,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

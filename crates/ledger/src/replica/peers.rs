@@ -202,6 +202,10 @@ impl Incarnation {
             Request::Kept(after) => Reply::Kept(self.kept_anchors(after).await),
             Request::Waiting(page) => Reply::Waiting(self.witness.read(move |it| it.waiting(page)).await),
             Request::ReadIndex => Reply::ReadIndex(self.read_index().await.ok_or(Refusal::NotLeading)?),
+            Request::Judge(owner, landmarks) => {
+                self.judge_passed_on(owner, &landmarks).await.ok_or(Refusal::NotLeading)?;
+                Reply::Judged
+            }
             Request::Collect(collection) => {
                 let (starts, anchors) = self.give_anchors(&collection).await.ok_or(Refusal::Starting)?;
                 Reply::Collected(starts, anchors)

@@ -108,6 +108,13 @@ impl Presence {
         }
     }
 
+    /// Lists a host that only a follower has heard, so that the others learn where to ask it.
+    pub fn hear_of(&mut self, owner: &Owner) {
+        if !self.hosts.contains_key(&owner.host) {
+            self.hear(owner, u64::MAX);
+        }
+    }
+
     /// Of a host's two runs, only the one that is listed speaks for it.
     pub fn note_ties(&mut self, owner: &Owner, ties: Ties) {
         if let Some(host) = self.hosts.get_mut(&owner.host)

@@ -4,14 +4,13 @@
 //! forcing. Forcings cut a group's past into **epochs**, and a landmark names its own. A forcing ends the epoch that it is made
 //! in, and any lost one that a host has named. An ended epoch forces nothing more, whichever old disk of a host speaks of it.
 
-mod gathering;
 mod muster;
 mod roll_call;
 
 use std::collections::BTreeSet;
 
-pub use gathering::{Gathering, HOSTS_WAIT};
 use keelbox_ledger_client::{ForceId, Landmark};
+pub use muster::HOSTS_WAIT;
 pub(crate) use muster::Muster;
 pub use roll_call::RollCall;
 

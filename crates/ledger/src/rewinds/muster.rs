@@ -1,14 +1,19 @@
 //! The hosts that a group has heard since it could last have gone back.
 //!
 //! A running replica forgets nothing, so a group cannot go back while a majority of it runs on. The log therefore names the
-//! members' starts. When most of them have changed at once, the hosts that it had heard count no more. A leader
-//! names such starts only once its [wait for hosts](super::gathering) is over, so that entry ends the wait on every replica.
+//! members' starts. When most of them have changed at once, the hosts that it had heard count no more, and it answers nobody for
+//! [`HOSTS_WAIT`]. A leader names such starts only after that, so its entry ends the wait on every replica.
+//!
+//! The wait never ends early, since the only host that knows may be one that the group and all its other hosts have forgotten.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use keelbox_chain::HostName;
 use keelbox_ledger_client::Starts;
 use serde::{Deserialize, Serialize};
+
+/// A host that has not reached a group by the time that it has had a leader for this long counts as out of reach.
+pub const HOSTS_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Muster {
@@ -23,6 +28,11 @@ impl Muster {
             starts.of(member).is_some_and(|it| self.starts.as_ref().and_then(|it| it.of(member)) == Some(it))
         };
         (0..starts.members()).filter(runs_on).count() > starts.members() / 2
+    }
+
+    /// Whether the log has never named a start.
+    pub fn is_blank(&self) -> bool {
+        self.starts.is_none()
     }
 
     /// Those of a leader's `hosts` that it must write with its `starts`, or `None` if the log has all that.

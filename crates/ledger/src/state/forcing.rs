@@ -14,7 +14,7 @@ use keelbox_machine::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Change, State};
+use super::{Change, State, Stored};
 use crate::{
     Epochs, RollCall, Sentence,
     protocol::{Answer, MAX_PAGE_HEADS, Rewind, Write},
@@ -147,9 +147,19 @@ impl State {
         holders.chain(&self.stored.hosts.enrolled).cloned().collect()
     }
 
-    /// Those that may have a landmark of this group.
-    pub(crate) fn known_hosts(&self) -> BTreeSet<HostName> {
-        &(&self.listed_hosts() | &self.stored.rewinds.muster.heard) - &self.stored.revoked
+    /// Whether no leader has ever answered from this log. A release before level 9 wrote no muster.
+    pub(crate) fn is_new(&self) -> bool {
+        let Stored { rewinds, chains, hosts, forced, .. } = &self.stored;
+        rewinds.muster.is_blank()
+            && chains.is_empty()
+            && hosts.enrolled.is_empty()
+            && forced.records.is_empty()
+    }
+
+    /// Whether the leader has nothing to learn from `host`. A forced group must hear every host, so it must know of each.
+    pub(crate) fn has_judged(&self, host: &HostName, landmarks: &[Landmark]) -> bool {
+        self.judge(landmarks, false) == Sentence::Pass
+            && (self.stored.forced.records.is_empty() || self.stored.hosts.enrolled.contains(host))
     }
 
     pub(super) fn take_inventory(&mut self, inventory: &Inventory) -> Answer {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelbox_ledger::Writer;
+use keelbox_ledger::{HOSTS_WAIT, Writer};
 use keelbox_ledger_client::{ClientConfig, Forbidden, ReplicaState, Waiver, protocol::Members};
 use keelbox_machine::{
     memory::{Loss, MemoryDisk},
@@ -95,7 +95,7 @@ async fn the_rest_restart_in_turn_and_all_at_once_and_on_bad_disks() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_group_of_three_serves_within_a_second_of_a_survivors_return() {
+async fn a_group_of_three_serves_within_a_second_of_its_wait_for_hosts_after_a_survivors_return() {
     let (mut cluster, mut writer) = with_excused(3, &[2]).await;
     for member in [0, 1, 1, 0] {
         cluster.kill(member);
@@ -103,7 +103,7 @@ async fn a_group_of_three_serves_within_a_second_of_a_survivors_return() {
         cluster.start(member).await;
         let back = Instant::now();
         cluster.assert_serves(&mut writer).await;
-        assert!(back.elapsed() < seconds(1), "{:?}", back.elapsed());
+        assert!(back.elapsed() < HOSTS_WAIT + seconds(1), "{:?}", back.elapsed());
         sleep(seconds(15)).await;
     }
 }

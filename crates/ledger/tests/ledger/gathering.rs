@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelbox_chain::HostName;
-use keelbox_ledger::HOSTS_WAIT;
+use keelbox_ledger::{HOSTS_WAIT, Replica};
 use keelbox_ledger_client::{About, Client, Inventory, Landmark, Waiver};
 use keelbox_machine::{
     level::Level,
@@ -11,7 +11,7 @@ use keelbox_machine::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, millis, seconds, soon, until};
+use crate::cluster::{Cluster, DISK, millis, seconds, soon, until};
 
 impl Cluster {
     fn copy(&self) -> Vec<MemoryDisk> {
@@ -86,14 +86,68 @@ async fn a_host_forces_a_group_that_it_does_not_attend() {
     assert_eq!(cluster.forcings(1), 1);
 }
 
+/// B3290. Another host may have forced the group by then, with what little it knew.
 #[tokio::test(start_paused = true)]
-async fn only_a_power_cut_with_a_dead_host_costs_the_wait() {
+async fn a_host_that_joined_after_the_copy_is_heard_before_anybody_is_answered() {
+    for is_forced_first in [false, true] {
+        let mut cluster = Cluster::new().await;
+        let (known, old) = (cluster.host_with("known", &[]).await, cluster.copy());
+        sleep(seconds(2)).await;
+        let little = if is_forced_first { known.landmarks() } else { Vec::new() };
+        let much = cluster.host_with("newcomer", &[]).await.landmarks();
+        drop(known);
+        cluster.go_back(&old).await;
+        let admin = cluster.administrator();
+        let roll = tokio::spawn(async move { admin.roll(0, About::Nothing).await });
+        let _known = cluster.host_with("known", &little).await;
+        let _newcomer = cluster.host_with("newcomer", &much).await;
+        assert!(soon(roll).await.unwrap().unheard.contains("newcomer"));
+    }
+}
+
+/// What is left of B3290.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it passes for new")]
+async fn a_copy_from_before_the_first_start_waits_too() {
     let mut cluster = Cluster::new().await;
+    cluster.create("t").await;
+    let formatted = Vec::from_iter(cluster.members.iter().map(|member| {
+        let disk = MemoryDisk::new(0);
+        Replica::format(&disk.machine(), &member.config.bundle, DISK.as_ref()).unwrap();
+        disk
+    }));
+    cluster.go_back(&formatted).await;
+    assert!(cluster.time_to_answer().await > seconds(2), "it passes for new");
+}
+
+/// B3292. The others must also learn where it is, since they ask it what was lost.
+#[tokio::test(start_paused = true)]
+async fn a_host_that_reaches_only_one_follower_is_heard_before_anybody_is_answered() {
+    for is_forced_first in [false, true] {
+        let mut cluster = Cluster::new().await;
+        cluster.raise_level().await;
+        let old = cluster.copy();
+        let landmarks = cluster.host_with("far", &[]).await.landmarks();
+        cluster.go_back(&old).await;
+        let admin = cluster.administrator();
+        let heard =
+            tokio::spawn(async move { (admin.roll(0, About::Nothing).await, admin.heard_by(0).await) });
+        let (_, near) = cluster.host("near", 1);
+        near.learn_landmarks(if is_forced_first { &landmarks } else { &[] });
+        sleep(seconds(2)).await;
+        cluster.roles()[..2].iter().for_each(|&it| cluster.net.cut("far", &cluster.members[it].name));
+        let _far = cluster.host_with("far", &landmarks).await;
+        let (roll, listed) = soon(heard).await.unwrap();
+        assert!(roll.unheard.contains("far") && listed.iter().any(|it| it.host.as_str() == "far"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_restart_of_most_replicas_costs_the_wait() {
+    let mut cluster = Cluster::new().await;
+    assert!(cluster.time_to_answer().await < millis(500));
     let [_living, dying] = [cluster.host("living", 1), cluster.host("dying", 2)];
     sleep(seconds(2)).await;
-    cluster.go_back(&cluster.copy()).await;
-    assert!(cluster.time_to_answer().await < seconds(1));
-    cluster.settled().await;
     drop(dying);
     for member in 0..3 {
         cluster.kill(member);

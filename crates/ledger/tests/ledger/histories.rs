@@ -76,7 +76,7 @@ fn locked_files(disk: &MemoryDisk, folder: &str) -> BTreeMap<String, Arc<Vec<u8>
     let folder = Path::new(DISK).join(folder);
     let file = |(path, bytes): (PathBuf, Option<Arc<Vec<u8>>>)| {
         let name = path.strip_prefix(&folder).ok()?.to_str()?.to_owned();
-        (!name.starts_with("log") && !name.starts_with("witnessed")).then_some((name, bytes?))
+        (!["log", "witnessed", "probe.new"].iter().any(|it| name.starts_with(it))).then_some((name, bytes?))
     };
     disk.snapshot().0.into_iter().filter_map(file).collect()
 }
@@ -110,10 +110,11 @@ async fn a_minority_of_another_history_is_set_aside_whatever_its_terms_and_lengt
         cluster.assert_holds(&newest).await;
         for (number, member) in cluster.members.iter().enumerate() {
             let expected = odd.contains(&number).then(|| locked_files(&disks[number], "group-0"));
-            assert!(
-                locked_files(&member.disk, "group-0.aside-1") == expected.unwrap_or_default(),
-                "{number}"
-            );
+            let (expected, aside) =
+                (expected.unwrap_or_default(), locked_files(&member.disk, "group-0.aside-1"));
+            let names = expected.keys().chain(aside.keys());
+            let changed = Vec::from_iter(names.filter(|it| expected.get(*it) != aside.get(*it)));
+            assert!(changed.is_empty(), "{number}: {changed:?}");
         }
     }
 }

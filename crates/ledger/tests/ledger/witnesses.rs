@@ -2,7 +2,7 @@
 
 use futures::TryStreamExt;
 use keelbox_chain::{FenceKind, Record, Rejection};
-use keelbox_ledger::Writer;
+use keelbox_ledger::{HOSTS_WAIT, Writer};
 use keelbox_ledger_client::{Client, ClientConfig, LedgerTime, Outcome, Reading, ReplicaState, Verdict};
 use keelbox_machine::{
     memory::Loss,
@@ -171,7 +171,7 @@ async fn a_close_that_cannot_finish_holds_up_no_other_tenant_on_its_link() {
     }
     [1, 2].into_iter().for_each(|member| cluster.net.hold_dialled_by(&cluster.members[member].name));
     let fence = tokio::spawn(cluster.client.append(0, closing.boot()));
-    sleep(seconds(2)).await;
+    sleep(HOSTS_WAIT + seconds(2)).await;
     assert_eq!([0, 1, 2].map(|member| cluster.metric(member, "witnessing")), [1.0, 0.0, 0.0]);
 
     let (tenant, generation) = (neighbour.writer.head.tenant(), neighbour.writer.head.generation());
@@ -397,7 +397,7 @@ async fn every_witnessed_anchor_stays_locked_through_power_cuts_and_a_lost_disk_
     let mut chain = vec![owner.writer.head.last.clone()];
     for loss in [Loss::All, Loss::Random, Loss::Random, Loss::All] {
         until(|| (0..3).all(|member| cluster.metric(member, "witnessing") == 1.0)).await;
-        sleep(seconds(2)).await;
+        sleep(HOSTS_WAIT + seconds(2)).await;
         for _ in 0..500 {
             assert_eq!(owner.write().await, Some(PUBLISHED));
             chain.push(owner.writer.head.last.clone());

@@ -18,7 +18,7 @@ use std::{
 
 use futures::future::{BoxFuture, MaybeDone};
 use keelbox_chain::Owner;
-use keelbox_ledger_client::Reading;
+use keelbox_ledger_client::{Landmark, Reading};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::Link;
 use parking_lot::Mutex;
@@ -80,6 +80,7 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
         is_serving: false.into(),
         probes: watch::Sender::new(0),
         passed: Mutex::default(),
+        unjudged: watch::Sender::default(),
     };
     let (anchor_arrivals, anchors, anchor_replies) = connection.lane();
     let (general_arrivals, general, general_replies) = connection.lane();
@@ -90,6 +91,7 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
         ended = connection.receive(receiver, [anchor_arrivals, general_arrivals]) => ended,
         ended = anchors => ended,
         ended = general => ended,
+        never = connection.pass_landmarks_on(connection.unjudged.subscribe()) => never,
         () = incarnation.ended.child_token().cancelled_owned() => Ok(()),
     }
 }
@@ -105,6 +107,8 @@ struct Connection<'a> {
     probes: watch::Sender<u64>,
     /// The edition of its host's landmarks that was last judged, and under which tenure.
     passed: Mutex<Option<(Tenure, u64)>>,
+    /// The last that came while this replica did not lead.
+    unjudged: watch::Sender<Vec<Landmark>>,
 }
 
 /// One lane's batches that the leader has, oldest first.

@@ -2,11 +2,11 @@
 
 use std::{io, time::Duration};
 
-use keelbox_ledger_client::MAX_LANDMARKS;
+use keelbox_ledger_client::{Landmark, MAX_LANDMARKS};
 use keelbox_seal::Role;
 use keelbox_wire::Receiver;
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, watch},
     time::{Instant, MissedTickBehavior, sleep},
 };
 
@@ -67,6 +67,8 @@ impl Connection<'_> {
                         && self.incarnation.judge_landmarks(&leader, host, &landmarks).await.is_some()
                     {
                         *self.passed.lock() = Some((leader.tenure, edition));
+                    } else {
+                        self.unjudged.send_replace(landmarks);
                     }
                     continue;
                 }
@@ -97,6 +99,17 @@ impl Connection<'_> {
             }
         }
         Err(io::ErrorKind::TimedOut.into())
+    }
+
+    /// Has the leader judge what this replica was given while it did not lead.
+    pub(super) async fn pass_landmarks_on(&self, mut unjudged: watch::Receiver<Vec<Landmark>>) -> ! {
+        loop {
+            unjudged.changed().await.expect("the link has the sender");
+            let landmarks = unjudged.borrow_and_update().clone();
+            if let Some(owner) = &self.owner {
+                self.incarnation.pass_on(owner, &landmarks).await;
+            }
+        }
     }
 
     /// Notes that a host was heard, unless it said the same a moment ago.

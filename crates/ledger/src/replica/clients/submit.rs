@@ -74,18 +74,15 @@ impl Connection<'_> {
 
     /// Holds a batch for as long as the group waits for its hosts. False if the tenure ends first.
     async fn await_hosts(&self, leader: &Leader, ops: &[Op]) -> bool {
-        let wait = &self.incarnation.wait;
-        // Only the operator's list of hosts goes ahead, since a group that has lost its disks is waiting for that.
+        // Only the operator's list of hosts goes ahead, since a group that has lost its disks must know whom to call.
         for op in ops.iter().filter(|_| self.peer.role.may(Power::Operate)) {
-            if let Op::Write(hosts @ Write::Enrol(_)) = op
-                && leader.submit(vec![hosts.clone()]).await.is_ok()
-            {
-                wait.gathering.lock().is_told_hosts = true;
+            if let Op::Write(hosts @ Write::Enrol(_)) = op {
+                drop(leader.submit(vec![hosts.clone()]));
             }
         }
         tokio::select! {
             biased;
-            _ = wait.ended.wait() => true,
+            _ = self.incarnation.wait.ended.wait() => true,
             () = leader.ended() => false,
         }
     }
