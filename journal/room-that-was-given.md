@@ -24,7 +24,22 @@ That alone was not enough, since volumes that open together first hear of larger
 
 Each is one run of a debug build on a busy machine, with the ledger 30 ms away.
 
-The bound is not strict. A volume that is stalled keeps a share that was worked out earlier, and one write can be larger than a window.
+The bound is not strict, since a volume that is stalled keeps a share that was worked out earlier.
+
+## Claims
+
+A write is admitted whole. So a share refused one that fitted ([B3302](bugs/B3302-idle-volumes-refuse-a-write-that-fits.md)), and a share that was not divided admitted two that did not ([B3370](bugs/B3370-two-large-writes-got-the-same-room.md)).
+Only the last option was built. The figures are arithmetic, for eight volumes and 399 MiB left, where a share is 62 MiB and volumes are lost at 192.
+
+| Option | Result |
+|---|---|
+| Give all that is left to any run that asks again | Three writes of 390 MiB overdraw the quota by 771 |
+| Give it to one volume at a time | The others keep their shares for up to a second. One write of 390 MiB and seven of 60 overdraw it by 411, where they had by 21 |
+| Refuse a call whose room another volume has claimed | A write that was killed, or only overwrote, would cause `ENOSPC` for what fits |
+| **Every write of over 8 MiB claims, and so does any call that would be refused. One that meets another's claim waits** | Chosen. The shares then only bound small calls, which are paced |
+
+The owner keeps claims in memory, takes them off the others' shares, and counts them down as the bytes arrive. One ends after 5 s without headway. A message that ends it would be exact, but a paused run would then hold the others up.
+So a failover, or a stall of 5 s amid a large write, can still let a second one have the same room.
 
 ## The room for rewrites
 

@@ -22,4 +22,4 @@ Each volume was offered all that the quota left, and the whole overdraft came of
 
 ## Cost
 
-With three or more volumes open near the quota, one very large write can be refused though it would fit: with ten, one of over 9.6 MiB plus a tenth of what is left.
+A very large write was then refused though it fitted, which was [B3302](B3302-idle-volumes-refuse-a-write-that-fits.md).

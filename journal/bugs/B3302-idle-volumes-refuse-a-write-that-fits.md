@@ -1,7 +1,5 @@
 # B3302: Beside idle volumes, one large write is refused though it fits
 
-It is open.
-
 ## Found by
 
 A model, testing the fixes of runs.
@@ -16,14 +14,13 @@ The fix of [B3057](B3057-two-writers-stopped-every-overwrite.md) divides the las
 
 ## Fix
 
-None has been built. The division stays, since without it writers overdraw the quota until their volumes are lost.
-
-A run already asks the owner once more before it refuses a call, and could then be given all that is left. But three such calls at once could pass the overdraft. So the owner must give that to one volume at a time, and remember it until the write has arrived.
+The division stays. A call that does not fit its share [claims its room](../room-that-was-given.md#claims) from the owner, and is refused only if the quota or the disk lacks it.
 
 ## Test
 
-`pytest tests/clients -k B3302`, which is expected to fail.
+`pytest tests/clients -k B3302`, and the tests in `crates/volume/src/claims.rs`.
 
 ## Cost
 
-With *n* volumes open and under (*n* − 1) × 96 MiB left, one call adds at most (what is left + 96 MiB) / *n*.
+It needs level 10, and a run of this release. Otherwise, with *n* volumes open and under (*n* − 1) × 96 MiB left, one call still adds at most (what is left + 96 MiB) / *n*.
+A refusal asks the owner three more questions, none of which waits for the ledger.

@@ -587,7 +587,7 @@ def test_dead_keys_refuse_no_write_to_a_volume(runner: Runner, call: str) -> Non
         assert run.communicate(b"\n", PATIENCE)[0] == b"True\n"
 
 
-@pytest.mark.bug("B3302", open="No space left")
+@pytest.mark.bug("B3302")
 def test_idle_volumes_refuse_no_write_that_fits(runner: Runner) -> None:
     set_quota(runner, "400MiB")
     with ExitStack() as stack:
@@ -595,6 +595,25 @@ def test_idle_volumes_refuse_no_write_that_fits(runner: Runner) -> None:
             idle = stack.enter_context(runner.start(shell("echo; cat"), f"--volume=v{number}"))
             assert read_line(idle.stdout) == "\n"
         runner.output(python("open('f', 'wb').write(bytes(70 << 20))"))
+
+
+@pytest.mark.bug("B3302", "B3370")
+@pytest.mark.parametrize(("volumes", "mebibytes", "fitting"), [(2, 290, 1), (7, 90, 3)])
+def test_large_writes_side_by_side_never_get_the_same_room(
+    runner: Runner, volumes: int, mebibytes: int, fitting: int
+) -> None:
+    set_quota(runner, "300MiB")
+    source = f"file = os.open('f', os.O_CREAT | os.O_WRONLY); data = bytes({mebibytes} << 20); print(), input()\n"
+    command = python(AT_THE_QUOTA + source + "print(fits(os.write, file, data))")
+    with ExitStack() as stack:
+        runs = [stack.enter_context(runner.start(command, f"--volume=v{it}")) for it in range(volumes)]
+        assert [read_line(run.stdout) for run in runs] == ["\n"] * volumes
+        for run in runs:
+            assert run.stdin is not None
+            run.stdin.write(b"\n")
+        answers = sorted(read_line(run.stdout) for run in runs)
+        assert answers == ["False\n"] * (volumes - fitting) + ["True\n"] * fitting
+        assert [run.wait(PATIENCE) for run in runs] == [0] * volumes
 
 
 @pytest.mark.bug("B3303")

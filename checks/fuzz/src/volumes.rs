@@ -65,6 +65,7 @@ pub fn check(body: &[u8]) {
             assert!(range.end - range.start <= MAX_PUNCH_BYTES)
         }
         Request::Fetch { fetch: Fetch::Usage | Fetch::SweptUsage | Fetch::NextData { .. }, .. }
+        | Request::Fetch { fetch: Fetch::Claim { .. }, .. }
         | Request::Confirm { .. }
         | Request::List
         | Request::Attach { .. }

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use crate::{
     changes::Bound,
+    claims::Claims,
     holder::{Holder, SessionId},
     layout::{self, FORMAT, Kind, Volume, VolumeId, key, put},
     protocol::{Failure, MAX_VOLUMES, Reply},
@@ -25,6 +26,7 @@ pub fn open(
     name: &str,
     session: SessionId,
     replaces: Option<SessionId>,
+    claims: &Claims,
 ) -> Result<(Reply, Option<Bound>), FileError> {
     let found = layout::volume(txn, name)?;
     let current = found.map(|id| id.holder(txn)).transpose()?.flatten();
@@ -51,7 +53,7 @@ pub fn open(
         }
     };
     put(txn, Space::Holders, &id.0, &holder)?;
-    let allowance = Allowance::new(false).into();
+    let allowance = Allowance::new(false, claims.clone()).into();
     let bound =
         Bound { name: name.into(), id, session, is_onlooker: false, offers_rewrites: false, allowance };
     Ok((Reply::anchored(0, bound.grant_room(txn)?), Some(bound)))
@@ -62,9 +64,10 @@ pub fn resume(
     name: &str,
     session: SessionId,
     is_onlooker: bool,
+    claims: &Claims,
 ) -> Result<(Reply, Option<Bound>), FileError> {
     let Some(id) = layout::volume(txn, name)? else { return Ok((Reply::Failed(Failure::Deleted), None)) };
-    let allowance = Allowance::new(true).into();
+    let allowance = Allowance::new(true, claims.clone()).into();
     let bound = Bound { name: name.into(), id, session, is_onlooker, offers_rewrites: false, allowance };
     Ok((bound.confirm(txn, 0)?, Some(bound)))
 }

@@ -17,7 +17,9 @@ use crate::{
     holder::{Holder, Mismatch, SessionId},
     layout::{self, EXTENT_BYTES, VolumeId, put},
     onlooker,
-    protocol::{Change, Edit, Failure, Fetch, Fetched, MAX_FETCHED_HOLES, MAX_ROW_BYTES, Reply, Room, Usage},
+    protocol::{
+        Change, Edit, Failure, Fetch, Fetched, MAX_FETCHED_HOLES, MAX_ROW_BYTES, Reply, Room, Usage, Verdict,
+    },
     room::{Allowance, MAX_GROWTH_BYTES},
     transact,
 };
@@ -46,6 +48,7 @@ pub struct Staged {
     change: Change,
     /// One for each edit.
     contents: Vec<Option<Content>>,
+    written_bytes: u64,
 }
 
 /// What a fetch's transaction gives.
@@ -63,6 +66,9 @@ impl Staged {
     }
 
     pub async fn new(session: Session, mut change: Change) -> Result<Self, FileError> {
+        let len =
+            |(_, edit): &(u64, Edit)| if let Edit::Write(_, bytes) = edit { bytes.len() as u64 } else { 0 };
+        let written_bytes = change.edits.iter().map(len).sum();
         let stage = async |edit: &mut Edit| {
             let Edit::Write(_, bytes) = edit else { return Ok(None) };
             if bytes.len() < STAGED_BYTES {
@@ -77,7 +83,7 @@ impl Staged {
             }
         };
         let contents = try_join_all(change.edits.iter_mut().map(|(_, edit)| stage(edit))).await?;
-        Ok(Self { change, contents })
+        Ok(Self { change, contents, written_bytes })
     }
 }
 
@@ -115,6 +121,7 @@ impl Bound {
             txn.rollback();
             return Ok((Reply::Failed(Failure::Quota), false));
         }
+        self.allowance.claims.note_arrival(self.id, number, staged.written_bytes);
         Ok((Reply::anchored(holder.applied, self.grant_room(txn)?), left_garbage))
     }
 
@@ -156,7 +163,7 @@ impl Bound {
         })
     }
 
-    fn write(&self, txn: &mut Txn, Staged { change, contents }: &Staged) -> Result<bool, FileError> {
+    fn write(&self, txn: &mut Txn, Staged { change, contents, .. }: &Staged) -> Result<bool, FileError> {
         for (key, value) in &change.rows {
             match value {
                 Some(value) => txn.put(Space::Volumes, &self.id.row(key), value.clone())?,
@@ -193,6 +200,8 @@ impl Bound {
             Fetch::Usage | Fetch::SweptUsage => {
                 Fetched::Usage(Usage { used_bytes: txn.used_bytes()?, quota_bytes: txn.quota_bytes() })
             }
+            Fetch::Claim { .. } if self.is_onlooker => Fetched::Claim(Verdict::NoRoom),
+            Fetch::Claim { bytes } => Fetched::Claim(self.allowance.claim(txn, self.id, *bytes)?),
             Fetch::Rows { from, limit } => {
                 let (limit, until) = (usize::from(*limit), self.id.next().row(&[]));
                 let found = txn.scan_range(Space::Volumes, &self.id.row(from), Some(&until), limit)?;
@@ -216,6 +225,6 @@ pub fn fetched_bytes(fetch: &Fetch) -> usize {
         Fetch::Rows { .. } => 3 * MAX_ROW_BYTES,
         Fetch::Bytes { range, .. } => (range.end - range.start) as usize + 2 * EXTENT_BYTES,
         Fetch::Holes { .. } => MAX_FETCHED_HOLES * size_of::<[u64; 2]>(),
-        Fetch::Usage | Fetch::SweptUsage | Fetch::NextData { .. } => 0,
+        Fetch::Usage | Fetch::SweptUsage | Fetch::NextData { .. } | Fetch::Claim { .. } => 0,
     }
 }

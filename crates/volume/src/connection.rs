@@ -37,6 +37,7 @@ use crate::{
     attachment::{Attachment, Outlet, Services, Standing, ending},
     catalog::{self, Sighting},
     changes::{Bound, Staged, fetched_bytes},
+    claims::Claims,
     lane::Piece,
     onlooker,
     pacing::await_turn,
@@ -239,7 +240,8 @@ async fn apply(
     let mut bound: Option<Arc<Bound>> = None;
     let mut attachment: Option<Attachment> = None;
     let presences = services.as_ref().map(|(it, _)| it.switchboard.presences.clone()).unwrap_or_default();
-    let mut presence = None;
+    let all = services.as_ref().map(|(it, _)| it.switchboard.claims.clone()).unwrap_or_default();
+    let (claims, mut presence) = (Claims { all, tenant: session.tenant_id() }, None);
     let (mut seen, mut seen_charge) = (Arc::<Sighting>::default(), session.share().empty_charge());
     loop {
         let next = match attached.get() {
@@ -306,7 +308,7 @@ async fn apply(
                 MaybeDone::Done(Ok(Ok((reply, false))))
             }
             Work::Other(request) => {
-                let (mut reply, volume) = manage(session, request, seen.clone()).await?;
+                let (mut reply, volume) = manage(session, request, seen.clone(), claims.clone()).await?;
                 if let Reply::HeldBy { session: Some(holder), is_connected } = &mut reply {
                     *is_connected = presences.has(session, *holder);
                 }
@@ -353,6 +355,7 @@ async fn manage(
     session: &Session,
     request: Request,
     seen: Arc<Sighting>,
+    claims: Claims,
 ) -> Result<(Reply, Option<Bound>), Last> {
     let is_onlooker = session.is_read_only();
     if matches!(request, Request::Open { .. } | Request::Resume { .. }) {
@@ -361,8 +364,8 @@ async fn manage(
     }
     let body = move |txn: &mut Txn| match &request {
         Request::Open { name, .. } if is_onlooker => Ok((onlooker::open(txn, name)?, None)),
-        Request::Open { name, session, replaces } => catalog::open(txn, name, *session, *replaces),
-        Request::Resume { name, session } => catalog::resume(txn, name, *session, is_onlooker),
+        Request::Open { name, session, replaces } => catalog::open(txn, name, *session, *replaces, &claims),
+        Request::Resume { name, session } => catalog::resume(txn, name, *session, is_onlooker, &claims),
         Request::Delete { name } => Ok((catalog::delete(txn, name, &seen)?, None)),
         _ => Ok((Reply::Collected(catalog::first_deleted(txn)?.is_none()), None)),
     };

@@ -7,6 +7,7 @@
 mod attachment;
 mod catalog;
 mod changes;
+mod claims;
 mod connection;
 pub mod holder;
 pub mod lane;

@@ -169,6 +169,10 @@ pub enum Fetch {
     },
     /// The usage once keys that have expired or been deleted take no quota. From level 10.
     SweptUsage,
+    /// Has room set aside for the writes that the run has admitted, and for one more. From level 10.
+    Claim {
+        bytes: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -182,6 +186,16 @@ pub enum Fetched {
     Usage(Usage),
     NextData(Option<u64>),
     Holes(Vec<Range<u64>>),
+    Claim(Verdict),
+}
+
+/// What has become of a [claim](Fetch::Claim).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Granted,
+    /// Other volumes have claimed that room, and may not use it.
+    Later,
+    NoRoom,
 }
 
 /// Of the whole tenant.
@@ -361,6 +375,7 @@ impl Request {
                 at_most(span(range)?, MAX_PUNCH_BYTES, "the range that is searched for holes")?;
             }
             Self::Fetch { fetch: Fetch::Usage | Fetch::SweptUsage | Fetch::NextData { .. }, .. }
+            | Self::Fetch { fetch: Fetch::Claim { .. }, .. }
             | Self::Confirm { .. }
             | Self::Attach { .. }
             | Self::Records { .. }

@@ -2,14 +2,15 @@
 //!
 //! **Room that was given stays given.** All of a tenant's volumes may use theirs at once, so together they get little more
 //! than the quota leaves. What they overdraw by doing so takes nothing from the room for rewrites, which a database needs
-//! in order to delete.
+//! in order to delete. A large write does not go by that figure, but makes a [claim](crate::claims).
 
 use keelbox_enclave::{Space, Txn, files::FileError};
 use parking_lot::Mutex;
 
 use crate::{
+    claims::Claims,
     layout::{self, Kind, VolumeId, key, put},
-    protocol::{AMPLE_BYTES, MAX_FRAME_BYTES, Room, WINDOW_BYTES},
+    protocol::{AMPLE_BYTES, MAX_FRAME_BYTES, Room, Verdict, WINDOW_BYTES},
 };
 
 /// For all of a tenant's volumes together.
@@ -22,7 +23,10 @@ const MAX_ALLOWANCE_BYTES: u64 = WINDOW_BYTES + REWRITE_BYTES;
 
 /// What one connection's changes may still add: the room that it was given, and that for rewrites. The owner cannot
 /// tell which of the two a change was admitted on.
-pub struct Allowance(Mutex<Left>);
+pub struct Allowance {
+    left: Mutex<Left>,
+    pub claims: Claims,
+}
 
 struct Left {
     bytes: u64,
@@ -32,31 +36,47 @@ struct Left {
 
 impl Allowance {
     /// A session that `resumes` may send changes for which an earlier connection had given room.
-    pub fn new(resumes: bool) -> Self {
-        Self(Mutex::new(Left { bytes: if resumes { MAX_ALLOWANCE_BYTES } else { REWRITE_BYTES }, change: 0 }))
+    pub fn new(resumes: bool, claims: Claims) -> Self {
+        let bytes = if resumes { MAX_ALLOWANCE_BYTES } else { REWRITE_BYTES };
+        Self { left: Mutex::new(Left { bytes, change: 0 }), claims }
     }
 
     /// The room to report. A client has calls accepted only on that word, so any earlier overdraft ends with it.
     pub fn grant(&self, txn: &mut Txn, id: VolumeId, offers_rewrites: bool) -> Result<Room, FileError> {
         let volume = u32::from_be_bytes(id.0);
-        // Half, since a byte takes more than a byte of the disk until it has been folded and cleaned.
-        let disk_bytes = AMPLE_BYTES.min(txn.disk_room_bytes(volume) / 2);
+        let disk_bytes = on_disk(txn, id);
         let volumes = txn.promise_disk_room(volume, 0);
-        let wanted_bytes = disk_bytes.max((volumes - 1) * WINDOW_BYTES);
-        let new_bytes = share(under_quota(txn, wanted_bytes)?, volumes).min(disk_bytes);
+        let (own_bytes, other_bytes) = self.claims.bytes(id);
+        let wanted_bytes = disk_bytes.max((volumes - 1) * WINDOW_BYTES) + own_bytes + other_bytes;
+        let left_bytes = under_quota(txn, wanted_bytes)?;
+        let unclaimed_bytes = left_bytes.saturating_sub(own_bytes + other_bytes);
+        let new_bytes = (own_bytes + share(unclaimed_bytes, volumes)).min(left_bytes).min(disk_bytes);
         if new_bytes > 0 {
             set_overdraft(txn, 0)?;
-            let left = &mut self.0.lock().bytes;
+            let left = &mut self.left.lock().bytes;
             *left = (REWRITE_BYTES + new_bytes).clamp(*left, MAX_ALLOWANCE_BYTES);
         }
         let mut rewritten_bytes = new_bytes;
         if offers_rewrites && new_bytes < REWRITE_BYTES {
             let owed_bytes = layout::counters(txn)?.overdraft_bytes + MAX_GROWTH_BYTES;
             let share_bytes = REWRITE_BYTES.min(MAX_OVERDRAFT_BYTES.saturating_sub(owed_bytes)) / volumes;
-            rewritten_bytes = share_bytes.min(self.0.lock().bytes).min(disk_bytes).max(new_bytes);
+            rewritten_bytes = share_bytes.min(self.left.lock().bytes).min(disk_bytes).max(new_bytes);
         }
         txn.promise_disk_room(volume, rewritten_bytes);
         Ok(Room { new_bytes, rewritten_bytes })
+    }
+
+    /// Only the quota and the disk refuse it, however the last room has been divided.
+    pub fn claim(&self, txn: &mut Txn, id: VolumeId, bytes: u64) -> Result<Verdict, FileError> {
+        if bytes > on_disk(txn, id) {
+            return Ok(Verdict::NoRoom);
+        }
+        let left_bytes = under_quota(txn, AMPLE_BYTES + self.claims.bytes(id).1)?;
+        let verdict = self.claims.make(id, bytes, left_bytes);
+        if verdict == Verdict::Granted {
+            txn.promise_disk_room(u32::from_be_bytes(id.0), bytes);
+        }
+        Ok(verdict)
     }
 
     /// Counts what a change near the quota has added, and says whether that is allowed.
@@ -65,7 +85,7 @@ impl Allowance {
         let owed = layout::counters(txn)?.overdraft_bytes.min(used_before.saturating_sub(quota));
         let overdraft_bytes = (owed + used).saturating_sub(used_before.max(quota));
         set_overdraft(txn, overdraft_bytes)?;
-        let mut left = self.0.lock();
+        let mut left = self.left.lock();
         if change > left.change {
             *left = Left {
                 bytes: (left.bytes + used_before).saturating_sub(used).min(MAX_ALLOWANCE_BYTES),
@@ -77,10 +97,15 @@ impl Allowance {
 }
 
 /// One volume's part of what the quota leaves, such that all together overdraw it by one window. None has more than a
-/// window under way, so a larger part need not be divided, and one large write can take it all.
+/// window under way, so a larger part need not be divided.
 fn share(left_bytes: u64, volumes: u64) -> u64 {
     let share_bytes = (left_bytes + WINDOW_BYTES) / volumes;
     if share_bytes < WINDOW_BYTES { share_bytes.min(left_bytes) } else { left_bytes }
+}
+
+/// Half of the volume's part, since a byte takes more than a byte of the disk until it has been folded and cleaned.
+fn on_disk(txn: &mut Txn, id: VolumeId) -> u64 {
+    AMPLE_BYTES.min(txn.disk_room_bytes(u32::from_be_bytes(id.0)) / 2)
 }
 
 /// As much of `most_bytes` as fits. Exact totals cost lookups, so they are worked out only near the quota.

@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     attachment::Outlet,
+    claims::AllClaims,
     holder::SessionId,
     presence::Presences,
     protocol::{PEER_PATIENCE, Reply},
@@ -25,6 +26,7 @@ pub struct Switchboard {
     seats: Mutex<BTreeMap<Key, Seat>>,
     /// Of all runs with a volume, attached or not.
     pub(crate) presences: Arc<Presences>,
+    pub(crate) claims: Arc<AllClaims>,
 }
 
 type Key = (Generation, [u8; 16]);

@@ -30,7 +30,7 @@ use futures::FutureExt;
 use keelbox_machine::Machine;
 use keelbox_volume::{
     holder::SessionId,
-    protocol::{Failure, check_name},
+    protocol::{Failure, Verdict, check_name},
 };
 use parking_lot::{Condvar, Mutex};
 use rustix::{io::Errno, process};
@@ -64,6 +64,8 @@ use crate::sandbox::{sync_calls::SyncCalls, syncer::Syncer};
 /// The kernel lets go of a deleted file a moment after its last handle. An `O_PATH` descriptor can hold it for ever.
 const FREE_PATIENCE: Duration = Duration::from_secs(1);
 const FREE_POLL: Duration = Duration::from_millis(1);
+/// Between two claims to room that another volume has claimed.
+const CLAIM_POLL: Duration = Duration::from_millis(20);
 
 /// How to reach a tenant.
 #[derive(Clone)]
@@ -271,10 +273,16 @@ impl Volume {
     /// program learns, its result may leave only after a barrier.
     pub async fn call<T>(&self, mut body: impl FnMut(&mut Tree) -> Result<T, Stop>) -> Result<T, Errno> {
         // The first reply may have been made before the owner had freed what a delete left as garbage.
-        let (mut barriers_due, mut has_looked) = (2_u8, false);
+        let (mut barriers_due, mut has_looked, mut claimed_bytes) = (2_u8, false, 0);
         let _under_way = self.shared.calls.clone();
         loop {
-            match self.shared.attempt(&mut body) {
+            let with_claim = |tree: &mut Tree| {
+                tree.store.claimed_bytes = claimed_bytes;
+                let result = body(tree);
+                tree.store.claimed_bytes = 0;
+                result
+            };
+            match self.shared.attempt(with_claim) {
                 Ok(value) => return Ok(value),
                 Err(Stop::Failed(errno)) => return Err(errno),
                 Err(Stop::Wait(until)) => until.cancelled().await,
@@ -282,14 +290,25 @@ impl Volume {
                     self.forget_ended_writes().await;
                     has_looked = true;
                 }
-                Err(Stop::NoRoom { is_certain: true }) if barriers_due == 0 => return Err(Errno::NOSPC),
-                Err(Stop::NoRoom { is_certain }) => {
+                Err(Stop::NoRoom { needed_bytes }) => {
+                    let mut is_certain = false;
+                    if let Some(bytes) = needed_bytes {
+                        match self.claim(bytes).await? {
+                            Verdict::Granted => {
+                                claimed_bytes = bytes;
+                                continue;
+                            }
+                            Verdict::Later => sleep(CLAIM_POLL).await,
+                            Verdict::NoRoom if barriers_due == 0 => return Err(Errno::NOSPC),
+                            Verdict::NoRoom => is_certain = true,
+                        }
+                    }
                     self.wait_for_frees().await;
                     if is_certain && barriers_due == 1 {
                         self.wait_for_sweep().await;
                     }
                     self.barrier_without_collecting().await.map_err(|_| Errno::IO)?;
-                    (barriers_due, has_looked) = (barriers_due.saturating_sub(1), false);
+                    (barriers_due, has_looked) = (barriers_due.saturating_sub(is_certain.into()), false);
                 }
             }
         }
@@ -311,6 +330,16 @@ impl Volume {
             }
         };
         let _ = timeout(FREE_PATIENCE, self.shared.runtime.spawn_blocking(look)).await;
+    }
+
+    async fn claim(&self, bytes: u64) -> Result<Verdict, Errno> {
+        let Some(answered) =
+            self.shared.attempt(|tree| Ok(tree.store.claim(bytes))).map_err(|_| Errno::IO)?
+        else {
+            return Ok(Verdict::NoRoom);
+        };
+        answered.cancelled().await;
+        Ok(self.shared.state.lock().store.take_verdict(bytes))
     }
 
     async fn wait_for_sweep(&self) {

@@ -14,7 +14,9 @@ use std::{collections::BTreeMap, ops::Range};
 
 pub use batch::{Batch, MAX_CALL_PUNCH_BYTES, MAX_CALL_STEPS};
 use bytes::Bytes;
-use keelbox_volume::protocol::{Fetch, Fetched, MAX_RUN_BYTES, Room, Usage, WINDOW_BYTES};
+use keelbox_volume::protocol::{
+    AMPLE_BYTES, Fetch, Fetched, MAX_RUN_BYTES, Room, Usage, Verdict, WINDOW_BYTES,
+};
 use rustix::io::Errno;
 use tokio_util::sync::CancellationToken;
 
@@ -73,7 +75,8 @@ pub enum Stop {
     Wait(CancellationToken),
     /// The quota may be used up. Run it again after a barrier, which brings news of the room that is left.
     NoRoom {
-        is_certain: bool,
+        /// What it must [claim](Store::claim), unless it lacks room only for a while.
+        needed_bytes: Option<u64>,
     },
 }
 
@@ -107,8 +110,12 @@ pub struct Store {
     pub(super) promises: Promises,
     /// After the last anchored change.
     room: Room,
-    /// The fleet's level has [`Fetch::Holes`] and [`Fetch::SweptUsage`].
+    /// The fleet's level has [`Fetch::Holes`], [`Fetch::SweptUsage`] and [`Fetch::Claim`].
     pub(super) may_ask_more: bool,
+    /// What the owner has set aside for the call that is being run.
+    pub(super) claimed_bytes: u64,
+    /// By the bytes that were claimed, until the call that asked has taken it.
+    verdicts: BTreeMap<u64, Verdict>,
     spare_bytes: u64,
     /// What emptied files have added to that. It is bounded too, since a file may have held less.
     returned_bytes: u64,
@@ -139,6 +146,8 @@ impl Store {
             promises: Promises::default(),
             room: Room::default(),
             may_ask_more: false,
+            claimed_bytes: 0,
+            verdicts: BTreeMap::new(),
             spare_bytes: 0,
             returned_bytes: 0,
             grace_used_bytes: 0,
@@ -211,6 +220,16 @@ impl Store {
         }
     }
 
+    /// Asks the owner for room beyond this volume's share. The result is cancelled once there is a [verdict](Self::take_verdict).
+    pub fn claim(&mut self, bytes: u64) -> Option<CancellationToken> {
+        self.may_ask_more.then(|| self.begin(Fetch::Claim { bytes }, 0))
+    }
+
+    /// Another call that has claimed as much may have taken it.
+    pub fn take_verdict(&mut self, bytes: u64) -> Verdict {
+        self.verdicts.remove(&bytes).unwrap_or(Verdict::Later)
+    }
+
     /// The offset of the first byte that is stored at or after `from`, or `u64::MAX`.
     pub fn next_data(&mut self, file: u64, from: u64) -> Result<u64, Stop> {
         match self.gaps.remove(&file) {
@@ -263,7 +282,7 @@ impl Store {
     /// Like [`Self::admit`], for a new file or a small one's bytes.
     pub fn admit_little(&mut self, bytes: usize) -> Result<(), Stop> {
         match self.admit(bytes) {
-            Err(Stop::NoRoom { is_certain: true }) if batch::growth(bytes) <= self.spare_bytes => {
+            Err(Stop::NoRoom { needed_bytes: Some(_) }) if batch::growth(bytes) <= self.spare_bytes => {
                 self.require_room(bytes, true)?;
                 self.spare_bytes -= batch::growth(bytes);
                 Ok(())
@@ -280,10 +299,16 @@ impl Store {
         };
         let needed_bytes = batch::growth(bytes) + lasting_bytes;
         let passing_bytes = passing_bytes + self.promises.moving_bytes(true) + self.growth_bytes;
-        if bytes > 0 && needed_bytes + passing_bytes > room_bytes {
-            return Err(Stop::NoRoom { is_certain: needed_bytes > room_bytes });
+        // Nothing paces a write that has been admitted, so other volumes must know of a large one beforehand.
+        let is_large = bytes as u64 > LEAST_PACED_BYTES && !is_rewrite && room_bytes < AMPLE_BYTES;
+        match () {
+            () if bytes == 0 || needed_bytes <= self.claimed_bytes => Ok(()),
+            () if needed_bytes > room_bytes || is_large && self.may_ask_more => {
+                Err(Stop::NoRoom { needed_bytes: Some(needed_bytes) })
+            }
+            () if needed_bytes + passing_bytes > room_bytes => Err(Stop::NoRoom { needed_bytes: None }),
+            () => Ok(()),
         }
-        Ok(())
     }
 
     pub fn note_arrival(&mut self, file: u64, bytes: usize) {
@@ -424,6 +449,7 @@ impl Store {
                 self.bytes.insert(file, range.start, bytes);
             }
             (Fetch::Usage | Fetch::SweptUsage, Fetched::Usage(usage)) => self.usage = Some(usage),
+            (Fetch::Claim { bytes }, Fetched::Claim(verdict)) => _ = self.verdicts.insert(bytes, verdict),
             _ => return Err(Diverged),
         }
         Ok(())
@@ -452,7 +478,7 @@ impl Store {
                     *file == changed && range.start < by.end && by.start < range.end
                 }
                 Fetch::NextData { file, from } => *file == changed && *from < by.end,
-                Fetch::Rows { .. } | Fetch::Usage | Fetch::SweptUsage => false,
+                Fetch::Rows { .. } | Fetch::Usage | Fetch::SweptUsage | Fetch::Claim { .. } => false,
             };
         }
     }
