@@ -246,6 +246,18 @@ def test_a_daemon_does_not_vouch_for_output_that_is_lent_late(
             assert job.wait(PATIENCE) == 125
 
 
+@pytest.mark.bug("B1912", open="cut output has passed")
+def test_a_daemon_does_not_vouch_for_a_loan_between_two_looks(runner: Runner, tmp_path: Path) -> None:
+    server = "if os.fork(): it.close(); time.sleep(600)\nlisten(); begin(); os.kill(os.getpid(), 9)"
+    source = "if not os.fork(): time.sleep(1.25), lend(), os.closerange(1, 3), time.sleep(600)"
+    control = Control(tmp_path / "run.sock")
+    with runner.start(python(PRELOADER + server), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n"
+        with control.start(python(PRELOADER + source)) as job:
+            assert read_line(job.stdout) == "half\n"
+            assert job.wait(PATIENCE) == 125, "cut output has passed for whole"
+
+
 @pytest.mark.bug("B3300")
 def test_a_hang_up_cuts_the_input_of_a_slow_reader_too(runner: Runner) -> None:
     reader = shell("trap '' HUP; echo; sleep 8; cat >/dev/null; echo whole")
@@ -277,8 +289,27 @@ def test_an_input_that_ended_before_the_signal_is_whole(runner: Runner) -> None:
         assert (read_line(run.stdout), run.wait(PATIENCE)) == (f"{sent}\n", 0)
 
 
-@pytest.mark.bug("B3304", open="a refusal has passed")
-def test_a_half_close_hides_no_unread_refusal(runner: Runner) -> None:
-    source = RECORDS + r"it.sendall(b'SET k 1\r\nRPUSH k 1\r\n'); it.shutdown(1); time.sleep(1); it.close()"
-    status = runner.finish(python(source), "--no-volume", "--records=6379")[0]
-    assert status == 125, "a refusal has passed for a success"
+REFUSED = r"it.sendall(b'SET k 1\r\nRPUSH k 1\r\n'); "
+ARRIVED = "\nwhile b'WRONGTYPE' not in it.recv(999, socket.MSG_PEEK): time.sleep(0.01)\n"
+TO_THE_END = "assert b'WRONGTYPE' in it.makefile('rb').read()"
+READ = ARRIVED + "time.sleep(0.005); it.recv(999); "
+# What a program does behind a write that is refused, before it closes, and its status.
+PARTINGS = {
+    "shut at once": ("it.shutdown(1); time.sleep(1)", 125),
+    "shut later": (ARRIVED + "time.sleep(0.5); it.shutdown(1); time.sleep(0.5)", 125),
+    "shut behind a request": (ARRIVED + r"time.sleep(0.5); it.send(b'GET k\r\n'); it.shutdown(1)", 125),
+    "quit": (r"it.send(b'QUIT\r\n'); time.sleep(3)", 125),
+    "shut and read": ("it.shutdown(1); " + TO_THE_END, 0),
+    "shut and read late": ("it.shutdown(1); time.sleep(3); " + TO_THE_END, 0),
+    "quit and read": (r"it.sendall(b'QUIT\r\n' + bytes(20 << 20)); " + TO_THE_END, 0),
+    # The cork makes the close arrive with the request, and so before its reply.
+    "read and ask": (READ + r"it.setsockopt(6, socket.TCP_CORK, 1); it.send(b'GET k\r\n')", 0),
+}
+
+
+@pytest.mark.bug("B3304")
+@pytest.mark.parametrize("case", PARTINGS)
+def test_a_half_close_hides_no_unread_refusal(runner: Runner, case: str) -> None:
+    parting, status = PARTINGS[case]
+    source = python(f"{RECORDS}{REFUSED}{parting}; it.close()")
+    assert runner.finish(source, "--no-volume", "--records=6379")[0] == status

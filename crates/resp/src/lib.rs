@@ -43,7 +43,9 @@ use keelbox_enclave::{Client, Enclave, Protocol, Relayer, Session};
 pub use keelbox_enclave::{Error, Spur};
 use keelbox_machine::{Listener, Stream};
 use keelbox_volume::{Services, Switchboard};
-pub use port::{Close, Closes, Intake, Order, Outpost, Place, Port, Reading, Served, Witness};
+pub use port::{
+    Close, Closes, Intake, Line, NoWitness, Order, Outpost, Place, Port, Reading, Served, Witness,
+};
 pub use preface::{Bearings, Doorway};
 use rustls::ServerConfig;
 use tenants::Tenants;

@@ -7,9 +7,10 @@ mod closes;
 mod errors;
 mod lanes;
 mod outpost;
+mod receipts;
 
 use std::{
-    future::poll_fn,
+    future::{pending, poll_fn},
     io,
     mem::MaybeUninit,
     pin::Pin,
@@ -18,7 +19,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::future::BoxFuture;
 use keelbox_chain::TenantName;
 use keelbox_enclave::{Charge, Error, PATIENCE, Pulse, Traffic, Vigil};
 use keelbox_machine::{Machine, Stream, level::Levels};
@@ -30,7 +31,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::{closes::Verdict, errors::Errors, lanes::Lanes};
+use self::{closes::Verdict, errors::Errors, lanes::Lanes, receipts::Receipts};
 pub use self::{
     closes::{Close, Closes, Order, Place},
     outpost::Outpost,
@@ -68,19 +69,45 @@ pub struct Intake {
     pub age: Duration,
 }
 
+/// How a client's connection stands.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Line {
+    Open,
+    /// The client has closed it, if only for sending.
+    Shut,
+    /// It has been reset, so nothing more can be learnt.
+    Gone,
+}
+
 /// What the kernel knows of a client, which is on this machine.
 pub trait Witness: Sync {
     fn intake(&self) -> Option<Intake>;
-    /// Ends if the client is seen to have read all that has been written so far.
-    fn all_read(&self) -> BoxFuture<'_, ()>;
+    fn line(&self) -> Line;
+    /// Whether the client has read all that has been written so far. It holds only while the port's own side is open.
+    fn has_read_all(&self) -> BoxFuture<'_, bool>;
+}
+
+/// For a client of which nothing can be known.
+pub struct NoWitness;
+
+impl Witness for NoWitness {
+    fn intake(&self) -> Option<Intake> {
+        None
+    }
+
+    fn line(&self) -> Line {
+        Line::Gone
+    }
+
+    fn has_read_all(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { false })
+    }
 }
 
 /// What a client that has gone knows of its writes.
 pub enum Served {
     /// Each was made, or the client has read why not.
     Whole,
-    /// The same, if it was still there for its last replies.
-    WithLateFailure,
     InDoubt,
 }
 
@@ -140,17 +167,13 @@ struct Guest<'a, W: Way> {
     alarm: Alarm,
     vigil: Vigil,
     witness: &'a dyn Witness,
-    /// How many failed writes it has read of, and the wait for a later count.
-    known_failures: u64,
-    learning: Option<BoxFuture<'a, u64>>,
+    receipts: Receipts<'a>,
     /// When all its input had last been read, and how many packets that was.
     drained: (Instant, u32),
     /// The end of the last long pause through which its input may have waited. It may have given that up.
     woke: Instant,
     received_bytes: u64,
     errors: Errors,
-    /// The count of failed writes when the client was last silent and owed nothing.
-    rested_failures: u64,
     /// When input last came, unless it has been acknowledged. That makes the client's kernel send what it has kept
     /// back, so if no more comes, nothing was cut.
     unacknowledged: Option<Instant>,
@@ -213,28 +236,23 @@ impl Port {
             alarm: Alarm::default(),
             vigil: self.pulse.vigil(empty),
             witness,
-            known_failures: 0,
-            learning: None,
+            receipts: Receipts::new(witness),
             drained: (empty, 0),
             woke: empty,
             received_bytes: 0,
             errors: Errors::default(),
-            rested_failures: 0,
             unacknowledged: None,
             is_deaf: false,
             was_reset: false,
         };
         client.conversation.note_silence();
         let is_whole = client.converse().await.is_ok();
-        let (old_failures, failures) = (client.rested_failures, client.conversation.failed_writes);
         match () {
             () if client.conversation.has_dropped_writes => Served::InDoubt,
             () if client.was_reset && client.unacknowledged.is_some() => Served::InDoubt,
-            () if (client.was_reset || !is_whole) && failures > client.known_failures => Served::InDoubt,
+            () if client.conversation.failed_writes > client.receipts.known => Served::InDoubt,
             () if !is_whole && client.conversation.is_urgent() => Served::InDoubt,
-            () if failures == old_failures => Served::Whole,
-            () if client.is_deaf => Served::InDoubt,
-            () => Served::WithLateFailure,
+            () => Served::Whole,
         }
     }
 }
@@ -246,6 +264,9 @@ impl<W: Way> Guest<'_, W> {
             consume_budget().await;
         }
         self.route = None;
+        if !self.is_deaf {
+            self.await_receipts().await;
+        }
         let _ = self.stream.shutdown().await;
         if let Ok(Err(error)) =
             timeout(LINGER, tokio::io::copy(&mut self.stream, &mut tokio::io::sink())).await
@@ -253,6 +274,21 @@ impl<W: Way> Guest<'_, W> {
             self.note_failure(&error);
         }
         Ok(())
+    }
+
+    /// It drops further input meanwhile, since the client may send all before it reads.
+    async fn await_receipts(&mut self) {
+        let mut failure = None;
+        let drain = async {
+            failure = tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.err();
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            () = self.receipts.settle(self.conversation.failed_writes) => {}
+            () = drain => {}
+        }
+        failure.inspect(|error| self.note_failure(error));
     }
 
     /// A reset that follows an orderly close has another error.
@@ -273,7 +309,9 @@ impl<W: Way> Guest<'_, W> {
         };
         has_moved |= self.conversation.hold(is_held) | self.exchange(context, &mut clock);
         has_moved |= self.conversation.judge(self.received_bytes) | self.send(context)?;
-        self.follow_failures(context);
+        if !self.is_deaf {
+            self.receipts.follow(context);
+        }
         let is_over = self.conversation.outcome().is_some();
         if has_moved || is_over {
             return Poll::Ready(Ok(is_over));
@@ -313,7 +351,7 @@ impl<W: Way> Guest<'_, W> {
                     self.conversation.note_silence();
                     self.unacknowledged.take_if(|since| clock.is_past(*since + ACKNOWLEDGEMENT));
                     if !self.conversation.is_owed() {
-                        self.rested_failures = self.conversation.failed_writes;
+                        self.receipts.written = self.conversation.failed_writes;
                     }
                 }
                 return false;
@@ -334,18 +372,6 @@ impl<W: Way> Guest<'_, W> {
             }
         }
         self.vigil.earliest_arrival().max(empty)
-    }
-
-    /// A reset says nothing of what the client had read, so that must be seen while it is there.
-    fn follow_failures(&mut self, context: &mut Context) {
-        let written = self.rested_failures;
-        while self.known_failures < written && !self.is_deaf {
-            let begin = || self.witness.all_read().map(move |()| written).boxed();
-            let Poll::Ready(known) = self.learning.get_or_insert_with(begin).poll_unpin(context) else {
-                return;
-            };
-            (self.known_failures, self.learning) = (known, None);
-        }
     }
 
     fn seek(&mut self, context: &mut Context) -> bool {
@@ -385,7 +411,7 @@ impl<W: Way> Guest<'_, W> {
 
     fn send(&mut self, context: &mut Context) -> io::Result<bool> {
         let output = self.conversation.output();
-        if output.is_empty() {
+        if output.is_empty() || self.receipts.poll_writable(context).is_pending() {
             return Ok(false);
         }
         let all = output.len();

@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, pending};
+use futures::future::BoxFuture;
 use keelbox_chain::RunId;
 use keelbox_enclave::{Error, Spur};
 use keelbox_machine::{Machine, Rare, Stream};
@@ -26,7 +26,7 @@ use tokio::{
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 use super::{
-    Intake, Port, Reading, Way, Witness,
+    NoWitness, Port, Reading, Way,
     closes::{Place, Verdict},
     out_of_reach,
 };
@@ -81,18 +81,6 @@ struct Tunnels<Look> {
     /// When its last tunnel had logged in.
     admitted: Option<Instant>,
     stopping: Option<Rare<WaitForCancellationFutureOwned>>,
-}
-
-struct NoWitness;
-
-impl Witness for NoWitness {
-    fn intake(&self) -> Option<Intake> {
-        None
-    }
-
-    fn all_read(&self) -> BoxFuture<'_, ()> {
-        Box::pin(pending())
-    }
 }
 
 impl Outpost {

@@ -36,22 +36,10 @@ impl Ports {
             let (volume, port, number) = (volume.clone(), port.clone(), clients.fetch_add(1, Relaxed) + 1);
             async move {
                 let stream = TcpStream::from_std(inner.as_fd().try_clone_to_owned()?.into())?;
-                let is_delivered = match port
-                    .serve(
-                        Box::new(stream),
-                        number,
-                        || volume.clone().open_records(number),
-                        &Client { socket: &inner, command: &ports.command, list: &list },
-                    )
-                    .await
-                {
-                    Served::Whole => true,
-                    // The close counts as a byte.
-                    Served::WithLateFailure => taken(&inner, 1).await.is_ok(),
-                    Served::InDoubt => false,
-                };
+                let client = Client { socket: &inner, command: &ports.command, list: &list };
+                let dial = || volume.clone().open_records(number);
                 ensure!(
-                    is_delivered,
+                    matches!(port.serve(Box::new(stream), number, dial, &client).await, Served::Whole),
                     Undelivered(
                         "it left replies of the records unread, and some writes may not have been made"
                             .into()

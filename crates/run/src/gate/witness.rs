@@ -5,14 +5,12 @@ use super::source::Source;
 use crate::sandbox::{Connections, Flow};
 use crate::sys;
 use futures::future::BoxFuture;
-use keelbox_resp::{Intake, Witness};
+use keelbox_resp::{Intake, Line, Witness};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
 use std::os::fd::AsFd;
-use std::time::Duration;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
-
-/// Each wait is twice as long as the last, since a client may never read.
-const FIRST_WAIT: Duration = Duration::from_millis(20);
+use tokio::time::Instant;
 
 /// The last list, and when it was begun. An outage fails every client's write at once, so they share it.
 pub type LastList = Mutex<Option<(Instant, Connections)>>;
@@ -23,15 +21,17 @@ pub struct Client<'a> {
     pub list: &'a LastList,
 }
 
+/// A list can miss an end that is open, so it takes this many to show that one has gone.
+const LISTS: usize = 3;
+
 impl Client<'_> {
-    async fn has_read_all(&self) -> bool {
-        let has_arrived = sys::untaken_bytes(self.socket.as_fd()).is_ok_and(|bytes| bytes == 0);
-        let Some(flow) = Flow::of(self.socket).filter(|_| has_arrived) else { return false };
-        let (arrived, mut list) = (Instant::now(), self.list.lock().await);
-        if list.as_ref().is_none_or(|(begun, _)| *begun <= arrived) {
+    /// By a list that begins after this call. `None` if that lacks the client's end.
+    async fn look(&self, flow: Flow) -> Option<bool> {
+        let (asked, mut list) = (Instant::now(), self.list.lock().await);
+        if list.as_ref().is_none_or(|(begun, _)| *begun <= asked) {
             *list = Some(Instant::now()).zip(self.command.connections().await.ok());
         }
-        list.as_ref().is_some_and(|(_, connections)| connections.has_read_all(flow))
+        list.as_ref().map_or(Some(false), |(_, connections)| connections.has_read_all(flow))
     }
 }
 
@@ -40,14 +40,26 @@ impl Witness for Client<'_> {
         sys::intake(self.socket.as_fd()).ok()
     }
 
-    fn all_read(&self) -> BoxFuture<'_, ()> {
+    fn line(&self) -> Line {
+        let mut watched = [PollFd::new(self.socket, PollFlags::RDHUP)];
+        match retry_on_intr(|| poll(&mut watched, Some(&Timespec::default()))) {
+            Ok(0) => Line::Open,
+            Ok(_) if watched[0].revents() == PollFlags::RDHUP => Line::Shut,
+            _ => Line::Gone,
+        }
+    }
+
+    fn has_read_all(&self) -> BoxFuture<'_, bool> {
         Box::pin(async {
-            for wait in std::iter::successors(Some(FIRST_WAIT), |last| Some(*last * 2)) {
-                sleep(wait).await;
-                if self.has_read_all().await {
-                    return;
+            let has_arrived = sys::untaken_bytes(self.socket.as_fd()).is_ok_and(|bytes| bytes == 0);
+            let Some(flow) = Flow::of(self.socket).filter(|_| has_arrived) else { return false };
+            for _ in 0..LISTS {
+                if let Some(has_read_all) = self.look(flow).await {
+                    return has_read_all;
                 }
             }
+            // Linux forgets an end that was closed in order. One that was closed with bytes unread has sent a reset.
+            self.line() == Line::Shut
         })
     }
 }

@@ -117,9 +117,9 @@ impl Connections {
         listeners.map(|it| it.command.ip()).filter(|&ip| ip.is_unspecified() || ip == Ipv4Addr::LOCALHOST)
     }
 
-    /// Whether the command's end was open, and had nothing left to read.
-    pub fn has_read_all(&self, flow: Flow) -> bool {
-        self.0.get(&flow).is_some_and(|end| end.has_read_all && !end.is_closed)
+    /// Whether the command's end had nothing left to read, if it was there. Once the gate has closed too, that says nothing.
+    pub fn has_read_all(&self, flow: Flow) -> Option<bool> {
+        self.0.get(&flow).map(|end| end.has_read_all)
     }
 
     /// Whether a process still has the command's end, if only to read from it.

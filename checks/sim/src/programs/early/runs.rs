@@ -3,9 +3,8 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, pending};
 use keelbox_machine::Machine;
-use keelbox_resp::{Intake, Port, Served, Witness};
+use keelbox_resp::{NoWitness, Port, Served};
 use keelbox_run::volume::{
     PeerLane, Volume,
     tree::{NewInode, format::ROOT},
@@ -37,24 +36,12 @@ pub struct Run {
 /// A client of a run's records port.
 pub struct Records(BufReader<DuplexStream>, #[allow(dead_code)] AbortOnDropHandle<Served>);
 
-struct NoKernel;
-
-impl Witness for NoKernel {
-    fn intake(&self) -> Option<Intake> {
-        None
-    }
-
-    fn all_read(&self) -> BoxFuture<'_, ()> {
-        Box::pin(pending())
-    }
-}
-
 impl Records {
     pub fn open(machine: &Machine, volume: &Volume) -> Self {
         let ((ours, theirs), volume) = (tokio::io::duplex(4096), volume.clone());
         let port = Port::new(machine.clone(), "any").expect("it is a name");
         let served = async move {
-            port.serve(Box::new(theirs), 1, || volume.clone().open_records(1), &NoKernel).await
+            port.serve(Box::new(theirs), 1, || volume.clone().open_records(1), &NoWitness).await
         };
         Self(BufReader::new(ours), AbortOnDropHandle::new(tokio::spawn(served)))
     }
