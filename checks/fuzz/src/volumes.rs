@@ -73,6 +73,7 @@ pub fn check(body: &[u8]) {
         | Request::Packet { .. }
         | Request::OfferRewrites
         | Request::TakesSigns
+        | Request::Holds { .. }
         | Request::Collect => {}
     }
 }

@@ -26,7 +26,7 @@ pub fn open(
     name: &str,
     session: SessionId,
     replaces: Option<SessionId>,
-    claims: &Claims,
+    claims: &Arc<Claims>,
 ) -> Result<(Reply, Option<Bound>), FileError> {
     let found = layout::volume(txn, name)?;
     let current = found.map(|id| id.holder(txn)).transpose()?.flatten();
@@ -64,7 +64,7 @@ pub fn resume(
     name: &str,
     session: SessionId,
     is_onlooker: bool,
-    claims: &Claims,
+    claims: &Arc<Claims>,
 ) -> Result<(Reply, Option<Bound>), FileError> {
     let Some(id) = layout::volume(txn, name)? else { return Ok((Reply::Failed(Failure::Deleted), None)) };
     let allowance = Allowance::new(true, claims.clone()).into();

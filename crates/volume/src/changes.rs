@@ -48,7 +48,6 @@ pub struct Staged {
     change: Change,
     /// One for each edit.
     contents: Vec<Option<Content>>,
-    written_bytes: u64,
 }
 
 /// What a fetch's transaction gives.
@@ -66,9 +65,6 @@ impl Staged {
     }
 
     pub async fn new(session: Session, mut change: Change) -> Result<Self, FileError> {
-        let len =
-            |(_, edit): &(u64, Edit)| if let Edit::Write(_, bytes) = edit { bytes.len() as u64 } else { 0 };
-        let written_bytes = change.edits.iter().map(len).sum();
         let stage = async |edit: &mut Edit| {
             let Edit::Write(_, bytes) = edit else { return Ok(None) };
             if bytes.len() < STAGED_BYTES {
@@ -83,7 +79,7 @@ impl Staged {
             }
         };
         let contents = try_join_all(change.edits.iter_mut().map(|(_, edit)| stage(edit))).await?;
-        Ok(Self { change, contents, written_bytes })
+        Ok(Self { change, contents })
     }
 }
 
@@ -121,7 +117,6 @@ impl Bound {
             txn.rollback();
             return Ok((Reply::Failed(Failure::Quota), false));
         }
-        self.allowance.claims.note_arrival(self.id, number, staged.written_bytes);
         Ok((Reply::anchored(holder.applied, self.grant_room(txn)?), left_garbage))
     }
 
@@ -163,7 +158,7 @@ impl Bound {
         })
     }
 
-    fn write(&self, txn: &mut Txn, Staged { change, contents, .. }: &Staged) -> Result<bool, FileError> {
+    fn write(&self, txn: &mut Txn, Staged { change, contents }: &Staged) -> Result<bool, FileError> {
         for (key, value) in &change.rows {
             match value {
                 Some(value) => txn.put(Space::Volumes, &self.id.row(key), value.clone())?,

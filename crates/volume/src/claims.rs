@@ -1,23 +1,21 @@
 //! The room that is set aside for single large writes, which are admitted whole and arrive piece by piece.
 //!
-//! A tenant's claims together never pass what its quota leaves. They are kept only in memory: an owner that has
-//! forgotten one may give that room again, which overdraws the quota.
+//! A claim is granted only if it fits beside the tenant's others. It lasts, however slow the fleet is, until its run says that it
+//! needs less. Claims are kept only in memory, so a run tells each new connection what it holds.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use keelbox_chain::TenantId;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
-use crate::{
-    layout::VolumeId,
-    protocol::{MAX_RUN_BYTES, Verdict},
-};
+use crate::{layout::VolumeId, protocol::Verdict};
 
-/// A write that has stood still for this long was cut short.
-const PATIENCE: Duration = Duration::from_secs(5);
-/// A smaller change is no sign that the write goes on.
-const HEADWAY_BYTES: u64 = MAX_RUN_BYTES as u64 / 2;
+/// A run has this long to connect again: from the end of its connection, and from when another has found the owner.
+const RETURN: Duration = Duration::from_secs(3);
 
 /// Those of all a host's tenants. There are seldom any.
 #[derive(Default)]
@@ -26,57 +24,56 @@ pub struct AllClaims(Mutex<Vec<Claim>>);
 struct Claim {
     tenant: TenantId,
     volume: VolumeId,
-    /// Those that are still to come.
     bytes: u64,
-    moved: Instant,
-    /// The last change that has been counted. A transaction may be run again.
-    change: u64,
+    connection: Weak<Claims>,
+    /// When that ended.
+    left: Option<Instant>,
 }
 
-/// One tenant's.
-#[derive(Clone)]
+/// A tenant's claims, for one of its connections.
 pub struct Claims {
-    pub all: Arc<AllClaims>,
-    pub tenant: TenantId,
+    all: Arc<AllClaims>,
+    tenant: TenantId,
+    began: Instant,
 }
 
 impl Claims {
+    pub fn new(all: Arc<AllClaims>, tenant: TenantId) -> Arc<Self> {
+        Arc::new(Self { all, tenant, began: Instant::now() })
+    }
+
     /// This volume's bytes, and those of all the others.
     pub fn bytes(&self, volume: VolumeId) -> (u64, u64) {
         self.count(&self.standing(), volume)
     }
 
-    /// Sets `bytes` aside, counting those that the volume has already. The quota leaves `left_bytes`.
-    pub fn make(&self, volume: VolumeId, bytes: u64, left_bytes: u64) -> Verdict {
-        let mut all = self.standing();
-        let (own_bytes, other_bytes) = self.count(&all, volume);
-        match left_bytes.checked_sub(bytes) {
-            None => return Verdict::NoRoom,
-            Some(spare_bytes) if spare_bytes < other_bytes => return Verdict::Later,
-            Some(_) if bytes <= own_bytes => return Verdict::Granted,
-            Some(_) => {}
+    /// Sets `bytes` aside, counting those that the volume has already. The quota leaves `left_bytes`. If the connection
+    /// `resumes` a session, other runs may have yet to.
+    pub fn make(self: &Arc<Self>, volume: VolumeId, bytes: u64, left_bytes: u64, resumes: bool) -> Verdict {
+        let all = &mut *self.standing();
+        let (own_bytes, other_bytes) = self.count(all, volume);
+        let Some(spare_bytes) = left_bytes.checked_sub(bytes) else { return Verdict::NoRoom };
+        if spare_bytes < other_bytes || resumes && self.began.elapsed() < RETURN {
+            return Verdict::Later;
         }
-        let tenant = self.tenant;
-        all.retain(|it| (it.tenant, it.volume) != (tenant, volume));
-        all.push(Claim { tenant, volume, bytes, moved: Instant::now(), change: 0 });
+        self.put(all, volume, bytes.max(own_bytes));
         Verdict::Granted
     }
 
-    /// A change has written `bytes`.
-    pub fn note_arrival(&self, volume: VolumeId, change: u64, bytes: u64) {
-        let mut all = self.standing();
-        let own = all.iter_mut().find(|it| (it.tenant, it.volume) == (self.tenant, volume));
-        let Some(claim) = own.filter(|it| it.change != change) else { return };
-        // The run has asked for the keys of its extents too.
-        (claim.bytes, claim.change) = (claim.bytes.saturating_sub(bytes + bytes / 64), change);
-        if bytes >= HEADWAY_BYTES {
-            claim.moved = Instant::now();
-        }
+    /// The run's word on what it still needs.
+    pub fn hold(self: &Arc<Self>, volume: VolumeId, bytes: u64) {
+        self.put(&mut self.standing(), volume, bytes);
+    }
+
+    fn put(self: &Arc<Self>, all: &mut Vec<Claim>, volume: VolumeId, bytes: u64) {
+        let (tenant, connection) = (self.tenant, Arc::downgrade(self));
+        all.retain(|it| (it.tenant, it.volume) != (tenant, volume));
+        all.extend((bytes > 0).then_some(Claim { tenant, volume, bytes, connection, left: None }));
     }
 
     fn standing(&self) -> MutexGuard<'_, Vec<Claim>> {
         let mut all = self.all.0.lock();
-        all.retain(|it| it.bytes > 0 && it.moved.elapsed() < PATIENCE);
+        all.retain(|it| it.left.is_none_or(|left| left.elapsed() < RETURN));
         all
     }
 
@@ -89,45 +86,50 @@ impl Claims {
     }
 }
 
+impl Drop for Claims {
+    fn drop(&mut self) {
+        let all = &mut *self.standing();
+        let orphans = all.iter_mut().filter(|it| it.connection.strong_count() == 0);
+        orphans.for_each(|it| _ = it.left.get_or_insert_with(Instant::now));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::time::advance;
 
     use super::*;
 
-    const MIB: u64 = 1 << 20;
     const ONE: VolumeId = VolumeId([0; 4]);
     const OTHER: VolumeId = VolumeId([1; 4]);
-
-    fn claims(all: &Arc<AllClaims>, tenant: u8) -> Claims {
-        Claims { all: all.clone(), tenant: TenantId([tenant; _]) }
-    }
 
     /// B3302.
     #[tokio::test(start_paused = true)]
     async fn the_same_room_is_given_once_and_only_the_quota_refuses() {
-        let all = Arc::default();
-        let (ours, theirs) = (claims(&all, 1), claims(&all, 2));
-        assert_eq!(ours.make(ONE, 70 * MIB, 100 * MIB), Verdict::Granted);
-        assert_eq!(ours.make(ONE, 70 * MIB, 100 * MIB), Verdict::Granted);
-        assert_eq!(theirs.make(OTHER, 70 * MIB, 100 * MIB), Verdict::Granted);
-        assert_eq!(ours.make(OTHER, 31 * MIB, 100 * MIB), Verdict::Later);
-        assert_eq!(ours.make(OTHER, 101 * MIB, 100 * MIB), Verdict::NoRoom);
-        assert_eq!(ours.make(OTHER, 30 * MIB, 100 * MIB), Verdict::Granted);
-        (0..2).for_each(|_| ours.note_arrival(ONE, 1, 64 * MIB));
-        assert_eq!(ours.bytes(ONE), (5 * MIB, 30 * MIB));
+        let all = Arc::<AllClaims>::default();
+        let [one, other, stranger] = [1, 1, 2].map(|it| Claims::new(all.clone(), TenantId([it; _])));
+        assert_eq!(one.make(ONE, 70, 100, false), Verdict::Granted);
+        assert_eq!(one.make(ONE, 60, 100, false), Verdict::Granted);
+        assert_eq!(stranger.make(OTHER, 70, 100, false), Verdict::Granted);
+        advance(100 * RETURN).await;
+        assert_eq!(other.make(OTHER, 31, 100, false), Verdict::Later);
+        assert_eq!(other.make(OTHER, 101, 100, false), Verdict::NoRoom);
+        one.hold(ONE, 69);
+        assert_eq!(other.make(OTHER, 31, 100, false), Verdict::Granted);
+        assert_eq!(one.bytes(ONE), (69, 31));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_claim_lasts_only_while_its_write_goes_on() {
-        let ours = claims(&Arc::default(), 1);
-        ours.make(ONE, 70 * MIB, 100 * MIB);
-        for (change, bytes) in [(1, MIB), (2, MIB), (3, 4096)] {
-            advance(PATIENCE * 3 / 4).await;
-            assert_eq!(ours.make(OTHER, 70 * MIB, 100 * MIB), Verdict::Later);
-            ours.note_arrival(ONE, change, bytes);
-        }
-        advance(PATIENCE / 4).await;
-        assert_eq!(ours.make(OTHER, 70 * MIB, 100 * MIB), Verdict::Granted);
+    async fn a_run_has_time_to_connect_again() {
+        let all = Arc::<AllClaims>::default();
+        let [one, other] = [(); 2].map(|()| Claims::new(all.clone(), TenantId([1; _])));
+        assert_eq!(other.make(OTHER, 70, 100, true), Verdict::Later);
+        one.hold(ONE, 70);
+        advance(RETURN).await;
+        drop(one);
+        advance(RETURN / 2).await;
+        assert_eq!(other.make(OTHER, 70, 100, true), Verdict::Later);
+        advance(RETURN / 2).await;
+        assert_eq!(other.make(OTHER, 70, 100, true), Verdict::Granted);
     }
 }

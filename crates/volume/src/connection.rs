@@ -195,7 +195,11 @@ async fn receive(
         let request = Request::parse(&frame);
         // A lane's commands are counted as they are answered. A run confirms its session even while its program is idle.
         let requests = match request {
-            Ok(Request::Records { piece: Piece::Bytes(_), .. } | Request::Confirm { .. }) => 0,
+            Ok(
+                Request::Records { piece: Piece::Bytes(_), .. }
+                | Request::Confirm { .. }
+                | Request::Holds { .. },
+            ) => 0,
             _ => 1,
         };
         session.count(Traffic { requests, received_bytes: 4 + len as u64, sent_bytes: 0 });
@@ -241,7 +245,7 @@ async fn apply(
     let mut attachment: Option<Attachment> = None;
     let presences = services.as_ref().map(|(it, _)| it.switchboard.presences.clone()).unwrap_or_default();
     let all = services.as_ref().map(|(it, _)| it.switchboard.claims.clone()).unwrap_or_default();
-    let (claims, mut presence) = (Claims { all, tenant: session.tenant_id() }, None);
+    let (claims, mut presence) = (Claims::new(all, session.tenant_id()), None);
     let (mut seen, mut seen_charge) = (Arc::<Sighting>::default(), session.share().empty_charge());
     loop {
         let next = match attached.get() {
@@ -300,6 +304,10 @@ async fn apply(
                 continue;
             }
             Work::Other(Request::TakesSigns) => continue,
+            Work::Other(Request::Holds { bytes }) => {
+                claims.hold(volume?.id, bytes.min(AMPLE_BYTES));
+                continue;
+            }
             Work::Other(_) if bound.is_some() || early.is_some() => return Err(unbound().into()),
             Work::Other(Request::List) => {
                 let (reply, sighting) = session.transact(transact(catalog::list)).await??;
@@ -355,7 +363,7 @@ async fn manage(
     session: &Session,
     request: Request,
     seen: Arc<Sighting>,
-    claims: Claims,
+    claims: Arc<Claims>,
 ) -> Result<(Reply, Option<Bound>), Last> {
     let is_onlooker = session.is_read_only();
     if matches!(request, Request::Open { .. } | Request::Resume { .. }) {

@@ -116,6 +116,10 @@ pub enum Request {
     OfferRewrites,
     /// From here on the owner may say [`Reply::Slowed`] and [`Reply::Limited`]. It has no reply of its own. From level 10.
     TakesSigns,
+    /// So much of what the run has [claimed](Fetch::Claim) has yet to be anchored. It has no reply. From level 10.
+    Holds {
+        bytes: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,7 +197,7 @@ pub enum Fetched {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     Granted,
-    /// Other volumes have claimed that room, and may not use it.
+    /// Other volumes have claimed that room, or may have.
     Later,
     NoRoom,
 }
@@ -382,6 +386,7 @@ impl Request {
             | Self::Packet { .. }
             | Self::OfferRewrites
             | Self::TakesSigns
+            | Self::Holds { .. }
             | Self::List
             | Self::Collect => {}
         }

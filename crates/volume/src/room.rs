@@ -4,6 +4,8 @@
 //! than the quota leaves. What they overdraw by doing so takes nothing from the room for rewrites, which a database needs
 //! in order to delete. A large write does not go by that figure, but makes a [claim](crate::claims).
 
+use std::sync::Arc;
+
 use keelbox_enclave::{Space, Txn, files::FileError};
 use parking_lot::Mutex;
 
@@ -25,7 +27,8 @@ const MAX_ALLOWANCE_BYTES: u64 = WINDOW_BYTES + REWRITE_BYTES;
 /// tell which of the two a change was admitted on.
 pub struct Allowance {
     left: Mutex<Left>,
-    pub claims: Claims,
+    claims: Arc<Claims>,
+    resumes: bool,
 }
 
 struct Left {
@@ -36,9 +39,9 @@ struct Left {
 
 impl Allowance {
     /// A session that `resumes` may send changes for which an earlier connection had given room.
-    pub fn new(resumes: bool, claims: Claims) -> Self {
+    pub fn new(resumes: bool, claims: Arc<Claims>) -> Self {
         let bytes = if resumes { MAX_ALLOWANCE_BYTES } else { REWRITE_BYTES };
-        Self { left: Mutex::new(Left { bytes, change: 0 }), claims }
+        Self { left: Mutex::new(Left { bytes, change: 0 }), claims, resumes }
     }
 
     /// The room to report. A client has calls accepted only on that word, so any earlier overdraft ends with it.
@@ -72,7 +75,7 @@ impl Allowance {
             return Ok(Verdict::NoRoom);
         }
         let left_bytes = under_quota(txn, AMPLE_BYTES + self.claims.bytes(id).1)?;
-        let verdict = self.claims.make(id, bytes, left_bytes);
+        let verdict = self.claims.make(id, bytes, left_bytes, self.resumes);
         if verdict == Verdict::Granted {
             txn.promise_disk_room(u32::from_be_bytes(id.0), bytes);
         }

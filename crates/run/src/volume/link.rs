@@ -315,6 +315,10 @@ async fn send(
     if takes_signs {
         out.write_all(&protocol::encode(&Request::TakesSigns)).await?;
     }
+    let bytes = shared.state.lock().store.claimed_bytes();
+    if takes_signs && bytes > 0 {
+        out.write_all(&protocol::encode(&Request::Holds { bytes })).await?;
+    }
     loop {
         let Some(request) = next_request(shared) else {
             out.flush().await?;
@@ -335,6 +339,9 @@ async fn send(
 fn next_request(shared: &Shared) -> Option<Request> {
     let mut state = shared.state.lock();
     let State { exchange, store, .. } = &mut *state;
+    if let Some(bytes) = store.take_report() {
+        return Some(Request::Holds { bytes });
+    }
     // Here a request that times out can still be taken back, and refused. Nothing may pass it.
     if store.is_slowed() && exchange.would_queue(&store.client) {
         return None;

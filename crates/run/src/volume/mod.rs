@@ -5,6 +5,7 @@
 //! ```
 
 mod catalog;
+mod claims;
 pub mod client;
 mod clock;
 mod collector;
@@ -47,6 +48,7 @@ pub use self::{
     early::PeerLane,
 };
 use self::{
+    claims::Turn,
     clock::KernelsClock,
     collector::Collection,
     dial::Dialer,
@@ -66,6 +68,8 @@ const FREE_PATIENCE: Duration = Duration::from_secs(1);
 const FREE_POLL: Duration = Duration::from_millis(1);
 /// Between two claims to room that another volume has claimed.
 const CLAIM_POLL: Duration = Duration::from_millis(20);
+/// They outlast a paused run's connection. But two runs' writes could wait for each other's locks for ever.
+const MAX_CLAIM_POLLS: u32 = 4000;
 
 /// How to reach a tenant.
 #[derive(Clone)]
@@ -143,6 +147,8 @@ struct Shared {
     has_answered: Notify,
     /// Notified whenever an owner or a peer has been found, or a peer has called.
     has_company: Notify,
+    /// See [`Turn`].
+    claiming: tokio::sync::Mutex<()>,
     /// Wakes the collector.
     wants_round: Condvar,
     is_room_short: watch::Sender<bool>,
@@ -194,6 +200,7 @@ impl Volume {
             has_news: Notify::new(),
             has_answered: Notify::new(),
             has_company: Notify::new(),
+            claiming: Default::default(),
             wants_round: Condvar::new(),
             is_room_short: watch::Sender::default(),
             lost: watch::Sender::default(),
@@ -273,13 +280,14 @@ impl Volume {
     /// program learns, its result may leave only after a barrier.
     pub async fn call<T>(&self, mut body: impl FnMut(&mut Tree) -> Result<T, Stop>) -> Result<T, Errno> {
         // The first reply may have been made before the owner had freed what a delete left as garbage.
-        let (mut barriers_due, mut has_looked, mut claimed_bytes) = (2_u8, false, 0);
+        let (mut barriers_due, mut has_looked, mut turn) = (2_u8, false, None::<Turn>);
+        let mut polls = 0..MAX_CLAIM_POLLS;
         let _under_way = self.shared.calls.clone();
         loop {
             let with_claim = |tree: &mut Tree| {
-                tree.store.claimed_bytes = claimed_bytes;
+                tree.store.claims.granted_bytes = turn.as_ref().map(|it| it.bytes);
                 let result = body(tree);
-                tree.store.claimed_bytes = 0;
+                tree.store.claims.granted_bytes = None;
                 result
             };
             match self.shared.attempt(with_claim) {
@@ -290,14 +298,18 @@ impl Volume {
                     self.forget_ended_writes().await;
                     has_looked = true;
                 }
+                // What it needs may change while it waits for its turn.
+                Err(Stop::NoRoom { needed_bytes: Some(_) }) if turn.is_none() => {
+                    turn = Some(Turn::take(self).await)
+                }
                 Err(Stop::NoRoom { needed_bytes }) => {
                     let mut is_certain = false;
-                    if let Some(bytes) = needed_bytes {
-                        match self.claim(bytes).await? {
-                            Verdict::Granted => {
-                                claimed_bytes = bytes;
-                                continue;
-                            }
+                    if let Some((bytes, mut own)) = needed_bytes.zip(turn.take()) {
+                        let verdict = own.claim(bytes).await?;
+                        turn = (verdict == Verdict::Granted).then_some(own);
+                        match verdict {
+                            Verdict::Granted => continue,
+                            Verdict::Later if polls.next().is_none() => return Err(Errno::NOSPC),
                             Verdict::Later => sleep(CLAIM_POLL).await,
                             Verdict::NoRoom if barriers_due == 0 => return Err(Errno::NOSPC),
                             Verdict::NoRoom => is_certain = true,
@@ -330,16 +342,6 @@ impl Volume {
             }
         };
         let _ = timeout(FREE_PATIENCE, self.shared.runtime.spawn_blocking(look)).await;
-    }
-
-    async fn claim(&self, bytes: u64) -> Result<Verdict, Errno> {
-        let Some(answered) =
-            self.shared.attempt(|tree| Ok(tree.store.claim(bytes))).map_err(|_| Errno::IO)?
-        else {
-            return Ok(Verdict::NoRoom);
-        };
-        answered.cancelled().await;
-        Ok(self.shared.state.lock().store.take_verdict(bytes))
     }
 
     async fn wait_for_sweep(&self) {

@@ -96,6 +96,19 @@ pub struct Wanted {
     done: CancellationToken,
 }
 
+/// See [`claims`](super::claims).
+#[derive(Default)]
+pub(super) struct Claims {
+    /// By the call whose turn it is.
+    pub asked_bytes: u64,
+    pub verdict: Option<Verdict>,
+    /// It is set only while that call is being run.
+    pub granted_bytes: Option<u64>,
+    /// Those whose calls have been admitted, and are not anchored.
+    pub standing: usize,
+    pub is_report_due: bool,
+}
+
 pub struct Store {
     pub client: Client<Batch, Wanted>,
     rows: RowCache,
@@ -112,10 +125,7 @@ pub struct Store {
     room: Room,
     /// The fleet's level has [`Fetch::Holes`], [`Fetch::SweptUsage`] and [`Fetch::Claim`].
     pub(super) may_ask_more: bool,
-    /// What the owner has set aside for the call that is being run.
-    pub(super) claimed_bytes: u64,
-    /// By the bytes that were claimed, until the call that asked has taken it.
-    verdicts: BTreeMap<u64, Verdict>,
+    pub(super) claims: Claims,
     spare_bytes: u64,
     /// What emptied files have added to that. It is bounded too, since a file may have held less.
     returned_bytes: u64,
@@ -146,8 +156,7 @@ impl Store {
             promises: Promises::default(),
             room: Room::default(),
             may_ask_more: false,
-            claimed_bytes: 0,
-            verdicts: BTreeMap::new(),
+            claims: Claims::default(),
             spare_bytes: 0,
             returned_bytes: 0,
             grace_used_bytes: 0,
@@ -220,14 +229,22 @@ impl Store {
         }
     }
 
-    /// Asks the owner for room beyond this volume's share. The result is cancelled once there is a [verdict](Self::take_verdict).
-    pub fn claim(&mut self, bytes: u64) -> Option<CancellationToken> {
-        self.may_ask_more.then(|| self.begin(Fetch::Claim { bytes }, 0))
+    /// Asks the owner for room beyond this volume's share. The result is cancelled once there is a verdict.
+    pub(super) fn claim(&mut self, bytes: u64) -> Option<CancellationToken> {
+        self.may_ask_more.then(|| {
+            (self.claims.asked_bytes, self.claims.verdict) = (bytes, None);
+            self.begin(Fetch::Claim { bytes }, 0)
+        })
     }
 
-    /// Another call that has claimed as much may have taken it.
-    pub fn take_verdict(&mut self, bytes: u64) -> Verdict {
-        self.verdicts.remove(&bytes).unwrap_or(Verdict::Later)
+    /// What the owner is to keep set aside from now on, if it must be told. That must not undo a claim that is under way.
+    pub(super) fn take_report(&mut self) -> Option<u64> {
+        let is_due = self.claims.asked_bytes == 0 && std::mem::take(&mut self.claims.is_report_due);
+        is_due.then(|| self.claimed_bytes())
+    }
+
+    pub(super) fn claimed_bytes(&self) -> u64 {
+        if self.claims.standing > 0 { self.promises.new_bytes() + self.growth_bytes } else { 0 }
     }
 
     /// The offset of the first byte that is stored at or after `from`, or `u64::MAX`.
@@ -299,10 +316,11 @@ impl Store {
         };
         let needed_bytes = batch::growth(bytes) + lasting_bytes;
         let passing_bytes = passing_bytes + self.promises.moving_bytes(true) + self.growth_bytes;
+        let passing_bytes = passing_bytes + if is_rewrite { 0 } else { self.claims.asked_bytes };
         // Nothing paces a write that has been admitted, so other volumes must know of a large one beforehand.
         let is_large = bytes as u64 > LEAST_PACED_BYTES && !is_rewrite && room_bytes < AMPLE_BYTES;
         match () {
-            () if bytes == 0 || needed_bytes <= self.claimed_bytes => Ok(()),
+            () if bytes == 0 || Some(needed_bytes) <= self.claims.granted_bytes => Ok(()),
             () if needed_bytes > room_bytes || is_large && self.may_ask_more => {
                 Err(Stop::NoRoom { needed_bytes: Some(needed_bytes) })
             }
@@ -324,8 +342,9 @@ impl Store {
     pub fn admit_shown(&mut self, new_bytes: usize) -> Result<(), Stop> {
         // A refusal ends the run, so it must not rest on writes that may never come.
         let promises = std::mem::take(&mut self.promises);
+        let asked_bytes = std::mem::take(&mut self.claims.asked_bytes);
         let admitted = self.admit(new_bytes);
-        self.promises = promises;
+        (self.promises, self.claims.asked_bytes) = (promises, asked_bytes);
         let left_bytes = self.room.new_bytes.saturating_sub(self.growth_bytes);
         let excess_bytes = (new_bytes as u64).saturating_sub(left_bytes) as usize;
         match admitted {
@@ -449,7 +468,11 @@ impl Store {
                 self.bytes.insert(file, range.start, bytes);
             }
             (Fetch::Usage | Fetch::SweptUsage, Fetched::Usage(usage)) => self.usage = Some(usage),
-            (Fetch::Claim { bytes }, Fetched::Claim(verdict)) => _ = self.verdicts.insert(bytes, verdict),
+            (Fetch::Claim { bytes }, Fetched::Claim(verdict)) => {
+                // An earlier call may have been given up.
+                self.claims.verdict =
+                    Some(verdict).filter(|_| bytes == self.claims.asked_bytes).or(self.claims.verdict);
+            }
             _ => return Err(Diverged),
         }
         Ok(())

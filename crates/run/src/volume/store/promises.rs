@@ -43,6 +43,16 @@ impl Promises {
         moving.map(|it| it.bytes).sum()
     }
 
+    /// How many have ever been made.
+    pub fn made(&self) -> u64 {
+        self.made
+    }
+
+    /// Whether any of the first so many is still to be kept.
+    pub fn has_any_until(&self, made: u64) -> bool {
+        self.writes.values().any(|it| it.number <= made)
+    }
+
     pub fn has(&self, thread: u32, file: u64) -> bool {
         self.writes.get(&thread).is_some_and(|it| it.file == file)
     }
