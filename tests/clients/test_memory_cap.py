@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from fleet import KEELBOX, Fleet, Tenant, running
+from lab import Labs
 from processes import Pid
 from programs import eventually
 from raw import Raw, encode
@@ -113,3 +114,11 @@ def test_copies_of_large_hashes_stay_within_the_cap(small_host: Fleet) -> None:
         list(pool.map(copy, clients))
     assert peak_mib(fleet) < CAP_MIB
     assert states(fleet) == before
+
+
+@pytest.mark.bug("B3371")
+def test_the_largest_write_is_charged_once_near_the_quota(labs: Labs) -> None:
+    tenant = (lab := labs.start(hosts=1)).tenants[0]
+    lab.admin("tenant", "set-quota", tenant.name, "50MiB")
+    large = [word for key in KEYS for word in (key, bytes(MIB))]
+    assert lab.connect(tenant)("MSET", *large).startswith("OOM")

@@ -304,7 +304,7 @@ def test_a_write_that_is_larger_than_the_free_space_is_refused_and_harms_nothing
             os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk.path).free - 36 * MIB)
         # The host looks at its free space before it writes this much.
         insist(records.set, 0, value)
-        with pytest.raises(redis.exceptions.TryAgainError):
+        with pytest.raises(redis.exceptions.TryAgainError, match="disk is full"):
             records.mset({f"large {key}": value for key in range(60)})
         assert records.delete(*range(1, 20)) == 19
         assert records.mget(0, 1, "large 0") == [value, None, None]

@@ -6,6 +6,7 @@
 //! Its length is not known beforehand, so it is tried as brief work before it waits among the longest.
 
 use std::{
+    cell::{Cell, RefCell},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -417,7 +418,7 @@ fn warm<T>(
     attempts: &mut Attempts,
     body: &impl Fn(&mut Txn) -> Result<T, RegionError>,
 ) -> Result<Option<Shortage>, RegionError> {
-    let (allowance, shortage) = (attempts.allowance(), std::cell::Cell::new(None));
+    let (allowance, shortage) = (attempts.allowance(), Cell::new(None));
     let now = attempts.timed.map(|(_, now)| now.as_millis());
     let metered = |txn: &mut Txn| {
         txn.allow(allowance.clone());
@@ -450,7 +451,12 @@ fn attempt<T>(
         since.is_some_and(|since| since.elapsed() > serving.env.limits.hold_wait)
     });
     serving.keep_room_fresh();
-    let commit_charge = std::cell::Cell::new(None);
+    let (commit_charge, commit_bytes) = (RefCell::new(None), Cell::new(0));
+    // The region may run the body again. That run must count against the same charge, and not beside it.
+    let hold = |bytes: u64| match &allowance.memory {
+        Some(memory) => memory.hold(bytes),
+        None => commit_charge.borrow_mut().get_or_insert_with(&charge).try_resize(bytes as usize).is_ok(),
+    };
     let time = serving.replies.time();
     let metered = |txn: &mut Txn| {
         txn.allow(allowance.clone());
@@ -477,9 +483,8 @@ fn attempt<T>(
                 None if !txn.foreign_blobs().is_empty() => Obstacle::Foreign(txn.foreign_blobs().to_vec()),
                 None if txn.deadline().is_some() && !is_recent() => Obstacle::Short(Shortage::Time),
                 None => {
-                    let mut charge = commit_charge.take().unwrap_or_else(&charge);
-                    if charge.try_resize(txn.commit_bytes() as usize).is_ok() {
-                        commit_charge.set(Some(charge));
+                    commit_bytes.set(txn.commit_bytes());
+                    if hold(txn.commit_bytes()) {
                         return Ok(Ok(value));
                     }
                     Obstacle::Short(Shortage::Memory(txn.commit_bytes()))
@@ -504,7 +509,9 @@ fn attempt<T>(
         }
     };
     let ticket = if wrote {
-        running.wrote(saw, commit_charge.take().expect("a write is charged before it is applied"))
+        let mut charge = commit_charge.take().unwrap_or_else(&charge);
+        charge.force(commit_bytes.get() as usize);
+        running.wrote(saw, charge)
     } else {
         let arrived = arrived.filter(|arrived| arrived.replies.as_ptr() == Arc::as_ptr(&serving.replies));
         running.read(saw, arrived.map(|arrived| arrived.arrival))
