@@ -15,8 +15,21 @@ An ordinary reply comes after that start. An early one does not wait for it.
 
 ## Still open
 
-No earlier start is safe. The only earlier time is one that the ledger gave before the request came, and a host can make that 8 s old, so a lock would end early. The host's own clock may not fill the gap.
-So no fix was built, and no test shows it. The 100 ms hold for as long as a write reaches the ledger within them.
+No fix is possible without a clock that the host cannot stop. Take two runs with the same messages, in the same order.
+
+| Run | The client sends | The host | The lifetime must start |
+|---|---|---|---|
+| Late | At 0 | Holds the request for 300 ms before the enclave reads it | By 100 ms |
+| Prompt | At 300 ms | Passes it on at once | No earlier than 300 ms, or a lock ends early |
+
+The enclave reads the same bytes, and the same times from the ledger, so it gives both one start. Only the kernel's time of arrival differs, and the host can forge that.
+The second promise is the one that locks rest on, so the first gives way. A host that is short of processor time is the late run. So the 100 ms hold for as long as a write reaches the ledger within them.
+
+Asking the ledger for the time beside a slow write would help where the disk or a mirror is what is slow. It was not built, since it does nothing for this case, and sends more to a fleet that is already behind.
+
+## Test
+
+`pytest tests/clients -k B1701`, which is expected to fail. It forces the late run, and still demands a start that is not early, and at most 8 s late.
 
 ## Cost
 

@@ -24,7 +24,20 @@ If a job ends and leaves processes, the run looks once at the descriptors of the
 
 Those scans, for such a job. It gets 125 even if a process that it has left does wait for the program.
 
-What is left is a worker that gets the output from the daemon and dies between two looks. That is a worker's death while the job still runs, of which only the program's answer tells. No look can settle it: a worker that has written all and is then killed leaves the same bytes, and closes the pipe in the same way.
+## Still open
+
+A worker can get the output from the daemon and die between two looks. `test_a_daemon_does_not_vouch_for_a_loan_between_two_looks` shows that, and is expected to fail.
+
+No rule that goes by looks can mend it. Let the daemon itself write the same bytes and close the output, at the same moments. The pipe gives the same bytes and the same end, and each look finds the same descriptors.
+That job is whole, and the manual gives it 0. So the run would have to hear of the loan as it is made:
+
+| Way | Why it fails |
+|---|---|
+| A socket in place of the pipe, since `SO_PASSCRED` names each writer | Tried by hand: `echo x >/dev/stdout` then fails with `ENXIO` |
+| Stop each `sendmsg` with seccomp | Not built. A filter cannot see whether a message has a descriptor, and a sandbox has one listener, so all the program's messages would wait. A worker can also open `/proc/PID/fd/1` by itself |
+| Give 125 for any output behind the job's end | Not built. It fails every `work &` that prints |
+
+A daemon that is itself killed halfway gives 0 too, as in any shell. So only a job that waits for its work can vouch for it.
 
 ## What failed
 

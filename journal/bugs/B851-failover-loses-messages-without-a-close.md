@@ -29,8 +29,12 @@ A failover closes subscribers.
 After a close, Celery reads its results, and only then subscribes on a new connection. It misses a result that is stored between the two.
 `test_celery_gets_a_result_that_is_stored_as_it_connects_again` shows that, and is expected to fail.
 
-Nothing tells that connection from any new subscriber's. So a fix would send every subscriber messages from before it subscribed, which is a wrong answer. Never closing
-would need [stored messages](../subscribers-and-gaps.md#what-was-rejected), and would not help a client whose own host dies. Celery can fix it by subscribing first.
+Celery 5.7.0 does the same on Valkey: with the test's caller, and its subscriber closed by `CLIENT KILL`, it still waited in 3 of 3 runs.
+
+No server can mend it. Take two runs in which the server gets `MGET`, then the worker's `SET` and `PUBLISH`, and then `SUBSCRIBE` on a new connection.
+In one the subscriber is that caller, and in the other a second client. The server gets the same bytes in both, so it answers alike. The first needs the message, and for the second a message from before it subscribed is a wrong answer.
+Holding the `PUBLISH` back would serve both, but only for a caller that subscribes within the hold, and that is the second which the close already waits.
+Never closing would need [stored messages](../subscribers-and-gaps.md#what-was-rejected), and would not help a client whose own host dies. Celery can fix it by subscribing first.
 
 ## What failed
 

@@ -63,3 +63,18 @@ def test_a_flush_in_the_background_breaks_a_watch(labs: Labs) -> None:
     assert (watcher("WATCH", "z"), watcher("MULTI"), flusher("FLUSHDB")) == ("OK", "OK", "OK")
     reply = watcher("EXEC")
     assert reply is None or str(reply).startswith("TRYAGAIN")
+
+
+@pytest.mark.bug("B1701", open="began late")
+def test_a_lifetime_starts_on_time_though_its_host_is_held_up(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    client = lab.connect(tenant := lab.tenants[0])
+    lab.insist(tenant, "SET", "k", "v")
+    with lab.paused(tenant.host):
+        client.send(b"SET k v PX 600000\r\n")
+        sent = time.time()
+        time.sleep(0.3)
+    assert client.value() == "OK"
+    late_millis = client("PEXPIRETIME", "k") - 600_000 - 1000 * sent
+    assert 0 <= late_millis <= 8000
+    assert late_millis <= 100, "the lifetime began late"
