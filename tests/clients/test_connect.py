@@ -17,6 +17,7 @@ import pytest
 import redis
 from connecting import Connect, command, connected
 from fleet import ROOT, Fleet, Tenant
+from lab import Labs
 from raw import encode
 from test_upgrade import settled, started
 from waiting import eventually
@@ -148,6 +149,23 @@ def test_a_write_that_is_sent_just_before_a_close_runs_ahead_of_the_next(
     leaver.send(encode("INCR", "n"))
     leaver.socket.shutdown(socket.SHUT_WR)
     assert (leaver.reply(), leaver.reply()) == (b":1\r\n", b"")
+
+
+@pytest.mark.bug("B3401")
+def test_only_the_end_of_a_long_request_waits_for_a_closed_connection(labs: Labs) -> None:
+    """While the ledger is away, the closed connection's write is pending, and would be cut for whoever waited."""
+    lab = labs.start(hosts=1)
+    with connected(lab, lab.tenants[0]) as connect:
+        stayer, leaver = connect.client(), connect.client()
+        assert (stayer("SET", "n", 0), leaver("GET", "n")) == ("OK", b"0")
+        request = encode("MSET", *("page", "x" * (1 << 20)) * 16)
+        with lab.paused(*lab.replicas):
+            leaver.send(encode("INCR", "n"))
+            leaver.socket.shutdown(socket.SHUT_WR)
+            stayer.send(request[:-1])
+        assert leaver.reply() == b":1\r\n"
+        stayer.send(request[-1:])
+        assert stayer.value() == "OK"
 
 
 def test_the_tenant_is_billed_for_what_goes_through_it(

@@ -162,7 +162,7 @@ impl Conversation {
         let is_behind_tear = self.exchange.is_torn && self.habitat == Habitat::Outpost;
         if self.exchange.sent == self.asked.len()
             || self.awaits_footing()
-            || self.is_held
+            || self.is_holding(self.asked[self.exchange.sent].arrival)
             || is_behind_tear
             || self.outruns_docket(self.exchange.sent)
         {

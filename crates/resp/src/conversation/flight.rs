@@ -14,7 +14,7 @@ use std::time::Duration;
 use keelbox_enclave::PATIENCE;
 use tokio::time::Instant;
 
-use super::{first::FirstReply, intake::Intake, library::TimeOut};
+use super::{first::FirstReply, intake::Intake, lag::Lag, library::TimeOut};
 
 /// A flight of which this much has waited through a pause may have filled the socket, and have more to come.
 const BACKED_UP_BYTES: usize = 16 << 10;
@@ -48,7 +48,7 @@ pub struct Flight {
     /// That of the newest input.
     pub arrival: Arrival,
     /// When the client last had reason to start its time-out afresh.
-    renewed: Instant,
+    pub renewed: Instant,
     /// Its waits are taken to have begun so much earlier.
     pub haste: Duration,
     /// For how long the flight's replies have kept coming, and until when.
@@ -66,6 +66,8 @@ pub struct Flight {
     /// What has been read since the socket was last found empty before it.
     pub burst_bytes: usize,
     intake: Intake,
+    /// That of the request that is arriving, once reading has stood still within it.
+    pub lag: Option<Box<Lag>>,
     /// How much of the newest input counts as having waited through a long pause.
     stale_bytes: usize,
 }
@@ -86,6 +88,7 @@ impl Flight {
             listening_since: now,
             burst_bytes: 0,
             intake: Intake::new(now),
+            lag: None,
             stale_bytes: 0,
         }
     }
@@ -97,6 +100,17 @@ impl Flight {
 
     pub fn renew(&mut self, now: Instant) {
         self.renewed = now;
+    }
+
+    /// Takes back what the newest input has added to the client's time, as far as that input may have lagged. The time had last
+    /// been renewed `before`.
+    pub fn allow_for_lag(&mut self, bytes: usize, before: Instant, now: Instant) {
+        let Some(lag) = &mut self.lag else { return };
+        // These bytes have lagged by as much as those before them.
+        let sent = now - lag.at(now);
+        lag.note_read(bytes);
+        self.renewed = self.renewed.min(sent.max(before));
+        self.arrival.since = self.arrival.since.min(sent);
     }
 
     /// A reply, or a part of one, has come in time. A flight that has proved long gets more time even if its client's habits

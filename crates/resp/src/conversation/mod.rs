@@ -29,6 +29,7 @@ mod first;
 mod flight;
 mod inbox;
 mod intake;
+mod lag;
 mod library;
 mod login;
 mod lull;
@@ -252,7 +253,7 @@ impl Conversation {
         conversation
     }
 
-    /// While it `is_held`, it reads no requests and gives an owner none. Says whether that has just ended.
+    /// While it `is_held`, it gives an owner no request that could still run, and reads only if its client cannot wait. Says whether that has just ended.
     pub fn hold(&mut self, is_held: bool) -> bool {
         std::mem::replace(&mut self.is_held, is_held) && !is_held
     }

@@ -11,6 +11,7 @@ use super::{
     dispatch::{Cause, Taken},
     flight::Arrival,
     inbox::{CHUNK_BYTES, Inbox},
+    library::TimeOut,
 };
 use crate::{
     batch::FULL_BYTES,
@@ -36,24 +37,35 @@ const MAX_HURRIED_BYTES: (usize, usize) = (128 << 20, 1 << 30);
 /// fit. That leaves 2 s of the client's 5 to skip the rest. Where only each wait for room is timed, both happen once that has lasted
 /// for the second time.
 const HURRY: (Duration, Duration) = (Duration::from_millis(1500), Duration::from_secs(3));
+/// A request that may have [lagged](super::lag) by this much is read on, so that it is answered before its client gives up.
+const MAX_LAG: Duration = Duration::from_secs(3);
 /// What its unread replies may then grow by in one turn.
 const JAM_STEP_BYTES: usize = 1 << 20;
 
 impl Conversation {
     /// How much may be read from the client. The owner `is_backed_up` if a long request comes faster than it takes that.
     pub fn readable_bytes(&mut self, is_backed_up: bool) -> usize {
+        let (now, is_lagging) = (self.clock.now, self.lag() >= MAX_LAG);
         let may_read = match self.stage {
             Stage::Switched | Stage::Over => false,
-            _ if self.inbox.last_words.is_some() || self.is_held => false,
+            _ if self.inbox.last_words.is_some() => false,
+            _ if self.is_holding(self.flight.arrival) && !self.inbox.is_hurried && !is_lagging => false,
             // Counting all that has been read ahead can take longer than its client waits.
             _ if self.inbox.is_counting => !self.inbox.has_unparsed() || self.inbox.has_counted_chunk,
             // Only by reading on does it learn that the client has gone.
             Stage::Blocking(_) if self.may_read_ahead() || self.inbox.held_bytes() < MEAGRE_BYTES => true,
             _ if self.inbox.is_overflowing => true,
             _ if (self.is_stuck() || self.inbox.is_hurried) && self.may_read_ahead() => true,
-            _ => !self.inbox.has_requests() && !self.is_starving() && !is_backed_up,
+            _ => !self.inbox.has_requests() && !self.is_starving() && (!is_backed_up || is_lagging),
         };
         self.flight.is_listening &= may_read;
+        // While a reply is owed, the client's time-out is that reply's.
+        let is_stopped = !may_read && self.parser.is_within_request() && !self.is_owed();
+        if is_stopped {
+            self.clock.is_past(now + MAX_LAG.saturating_sub(self.lag()));
+            self.flight.lag.get_or_insert_default();
+        }
+        self.flight.lag.iter_mut().for_each(|lag| lag.note_stop(is_stopped, now));
         match may_read {
             false => 0,
             true if self.around.has_room || self.inbox.is_counting || self.parser.is_skipping() => {
@@ -61,6 +73,18 @@ impl Conversation {
             }
             true => MEAGRE_BYTES,
         }
+    }
+
+    fn lag(&self) -> Duration {
+        self.flight.lag.as_ref().map_or(Duration::ZERO, |lag| lag.at(self.clock.now))
+    }
+
+    /// Whether requests that came then must wait for a [hold](Self::hold) to end. One time-out for a whole flight is never
+    /// renewed, so what is past that can only be refused.
+    pub(super) fn is_holding(&self, arrival: Arrival) -> bool {
+        self.is_held
+            && (self.habits.time_out != TimeOut::WholeFlight
+                || self.clock.now < self.flight.since(arrival) + PATIENCE)
     }
 
     fn may_read_ahead(&self) -> bool {
@@ -106,11 +130,19 @@ impl Conversation {
         let may_begin = !is_owed && self.is_between_requests() && self.tenant.is_some();
         self.bill.received_bytes += bytes.len() as u64;
         self.outbox.first.note_input(bytes.len(), may_begin, now);
+        // Any other client's time-out begins afresh with a reply.
+        if may_begin
+            || self.habits.time_out != TimeOut::WholeFlight && (is_owed || self.is_between_requests())
+        {
+            self.flight.lag = None;
+        }
+        let renewed = self.flight.renewed;
         if !is_owed && !self.flight.is_listening {
             self.renew(self.flight.arrival);
         }
         self.note_eagerness();
         self.flight.note_input(bytes.len(), is_owed, now, earliest, woke);
+        self.flight.allow_for_lag(bytes.len(), renewed, now);
         let arrival = self.flight.arrival;
         self.inbox.is_counting |= self.inbox.is_overflowing;
         self.inbox.has_counted_chunk = false;

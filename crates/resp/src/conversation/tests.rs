@@ -1,5 +1,6 @@
 mod backlog;
 mod doubt;
+mod lag;
 mod listening;
 
 use std::time::Duration;

@@ -113,7 +113,7 @@ impl Place {
         self.number
     }
 
-    /// Call it after each read, once every close from before that has been [noted](Closes::note).
+    /// Call it after each read that brings requests, once every close from before that has been [noted](Closes::note).
     pub fn note_input(&mut self) {
         self.behind = self.closes.0.lock().ranks;
     }

@@ -213,7 +213,9 @@ impl<Look: Fn(Reading) -> Option<CancellationToken>> Way for Tunnels<Look> {
     fn note_input(&mut self, reading: Reading) {
         match (self.look)(reading) {
             Some(looked) => self.looking = Some(Box::pin(looked.cancelled_owned())),
-            None => self.place.note_input(),
+            // A part of a request can land over nothing, so only its end waits for the closes before it.
+            None if reading.has_requests => self.place.note_input(),
+            None => {}
         }
     }
 
