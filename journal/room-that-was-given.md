@@ -36,13 +36,14 @@ Only the last option was built. The figures are arithmetic, for eight volumes an
 | Give all that is left to any run that asks again | Three writes of 390 MiB overdraw the quota by 771 |
 | Give it to one volume at a time | The others keep their shares for up to a second. One write of 390 MiB and seven of 60 overdraw it by 411, where they had by 21 |
 | Refuse a call whose room another volume has claimed | A write that was killed, or only overwrote, would cause `ENOSPC` for what fits |
-| **Every write of over 8 MiB claims, and so does any call that would be refused. One that meets another's claim waits** | Chosen. The shares then only bound small calls, which are paced |
+| **Beside other volumes every write of over 8 MiB claims, and so does any call that would be refused. One that meets another's claim waits** | Chosen. The shares then only bound small calls, which are paced |
 
-The first build failed in two ways, and tests showed both.
+The first build failed in three ways, and tests showed each.
 
 | What it did | What went wrong | What it does now |
 |---|---|---|
 | The owner counted a claim down as bytes arrived, and ended it after 5 s without any | On a slow disk, generations ended and changes were sent again. Claims lapsed, and in one of six runs all seven writers lost their volumes | A claim lasts until its run says that it needs less, or has been gone for 3 s. A run tells each new connection what it holds, and a resumed session gets no claim for 3 s |
+| A lone volume claimed too | A program that was cut off from its owner could no longer write 30 MiB | A reply says whether other volumes are open |
 | A run's threads claimed side by side | Each verdict was out of date when it came, and 11 writes of 10 MiB passed a quota of 95 | They claim in turn, and other calls leave the room free meanwhile |
 
 A paused run keeps its claim until its connection is given up, after a minute. A run that needs over 3 s longer than another to find a new owner can still lose its room to that one.

@@ -14,7 +14,7 @@ A share of over 96 MiB was not divided, since no more than that can be under way
 
 ## Fix
 
-A write of over 8 MiB [claims its room](../room-that-was-given.md#claims) first, and the owner gives the same room only once.
+Beside other volumes, a write of over 8 MiB [claims its room](../room-that-was-given.md#claims) first, and the owner gives the same room only once.
 
 ## Test
 
@@ -22,4 +22,4 @@ A write of over 8 MiB [claims its room](../room-that-was-given.md#claims) first,
 
 ## Cost
 
-Such a write waits for one question to the owner, behind its volume's earlier changes. It does not ask while the volume has 4 GiB of room, so three writes of nearly 2 GiB at once can still overdraw the quota.
+Such a write waits for one question to the owner, behind its volume's earlier changes. It does not ask while the volume has 4 GiB of room, so three writes of nearly 2 GiB at once can still overdraw the quota. So can one within a second of another volume's opening.

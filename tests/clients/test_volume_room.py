@@ -603,14 +603,16 @@ def test_large_writes_side_by_side_never_get_the_same_room(
     runner: Runner, volumes: int, mebibytes: int, fitting: int
 ) -> None:
     set_quota(runner, "300MiB")
-    source = f"file = os.open('f', os.O_CREAT | os.O_WRONLY); data = bytes({mebibytes} << 20); print(), input()\n"
-    command = python(AT_THE_QUOTA + source + "print(fits(os.write, file, data))")
+    source = f"file = os.open('f', os.O_CREAT | os.O_WRONLY); data = bytes({mebibytes} << 20)\n"
+    command = python(AT_THE_QUOTA + source + "print(), input(), print(), input(), print(fits(os.write, file, data))")
     with ExitStack() as stack:
         runs = [stack.enter_context(runner.start(command, f"--volume=v{it}")) for it in range(volumes)]
-        assert [read_line(run.stdout) for run in runs] == ["\n"] * volumes
-        for run in runs:
-            assert run.stdin is not None
-            run.stdin.write(b"\n")
+        # In the second turn each has heard of the others.
+        for _ in range(2):
+            assert [read_line(run.stdout) for run in runs] == ["\n"] * volumes
+            for run in runs:
+                assert run.stdin is not None
+                run.stdin.write(b"\n")
         answers = sorted(read_line(run.stdout) for run in runs)
         assert answers == ["False\n"] * (volumes - fitting) + ["True\n"] * fitting
         assert [run.wait(PATIENCE) for run in runs] == [0] * volumes

@@ -54,8 +54,15 @@ pub fn open(
     };
     put(txn, Space::Holders, &id.0, &holder)?;
     let allowance = Allowance::new(false, claims.clone()).into();
-    let bound =
-        Bound { name: name.into(), id, session, is_onlooker: false, offers_rewrites: false, allowance };
+    let bound = Bound {
+        name: name.into(),
+        id,
+        session,
+        is_onlooker: false,
+        offers_rewrites: false,
+        takes_signs: false,
+        allowance,
+    };
     Ok((Reply::anchored(0, bound.grant_room(txn)?), Some(bound)))
 }
 
@@ -68,7 +75,15 @@ pub fn resume(
 ) -> Result<(Reply, Option<Bound>), FileError> {
     let Some(id) = layout::volume(txn, name)? else { return Ok((Reply::Failed(Failure::Deleted), None)) };
     let allowance = Allowance::new(true, claims.clone()).into();
-    let bound = Bound { name: name.into(), id, session, is_onlooker, offers_rewrites: false, allowance };
+    let bound = Bound {
+        name: name.into(),
+        id,
+        session,
+        is_onlooker,
+        offers_rewrites: false,
+        takes_signs: false,
+        allowance,
+    };
     Ok((bound.confirm(txn, 0)?, Some(bound)))
 }
 

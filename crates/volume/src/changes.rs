@@ -40,6 +40,8 @@ pub struct Bound {
     pub is_onlooker: bool,
     /// Its client knows [`Reply::NearQuota`].
     pub offers_rewrites: bool,
+    /// And [`Reply::Shared`].
+    pub takes_signs: bool,
     pub allowance: Arc<Allowance>,
 }
 
@@ -89,7 +91,8 @@ impl Bound {
     }
 
     pub fn grant_room(&self, txn: &mut Txn) -> Result<Room, FileError> {
-        self.allowance.grant(txn, self.id, self.offers_rewrites)
+        let room = self.allowance.grant(txn, self.id, self.offers_rewrites)?;
+        Ok(Room { is_shared: room.is_shared && self.takes_signs, ..room })
     }
 
     pub fn confirm(&self, txn: &mut Txn, number: u64) -> Result<Reply, FileError> {

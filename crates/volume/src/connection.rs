@@ -303,7 +303,10 @@ async fn apply(
                 bound = bound.map(|bound| Arc::new(Bound { offers_rewrites: true, ..Bound::clone(&bound) }));
                 continue;
             }
-            Work::Other(Request::TakesSigns) => continue,
+            Work::Other(Request::TakesSigns) => {
+                bound = bound.map(|bound| Arc::new(Bound { takes_signs: true, ..Bound::clone(&bound) }));
+                continue;
+            }
             Work::Other(Request::Holds { bytes }) => {
                 claims.hold(volume?.id, bytes.min(AMPLE_BYTES));
                 continue;

@@ -114,7 +114,7 @@ pub enum Request {
     },
     /// From here on the owner may answer with [`Reply::NearQuota`]. It has no reply of its own.
     OfferRewrites,
-    /// From here on the owner may say [`Reply::Slowed`] and [`Reply::Limited`]. It has no reply of its own. From level 10.
+    /// From here on the owner may say [`Reply::Slowed`], [`Reply::Limited`] and [`Reply::Shared`]. It has no reply of its own. From level 10.
     TakesSigns,
     /// So much of what the run has [claimed](Fetch::Claim) has yet to be anchored. It has no reply. From level 10.
     Holds {
@@ -259,6 +259,11 @@ pub enum Reply {
     Slowed,
     /// It answers nothing. The tenant's limit on traffic is now so many bytes a second. From level 10.
     Limited(Option<std::num::NonZeroU64>),
+    /// [`Reply::NearQuota`], while other volumes are open. From level 10.
+    Shared {
+        applied: u64,
+        room: Room,
+    },
 }
 
 /// What a session may write before its next reply.
@@ -267,11 +272,16 @@ pub struct Room {
     pub new_bytes: u64,
     /// Over bytes that are stored already, and so have been charged to the quota. It is no less than `new_bytes`.
     pub rewritten_bytes: u64,
+    /// Other volumes are using the same room.
+    #[serde(skip)]
+    pub is_shared: bool,
 }
 
 impl Reply {
     pub fn anchored(applied: u64, room: Room) -> Self {
-        if room.rewritten_bytes > room.new_bytes {
+        if room.is_shared {
+            Self::Shared { applied, room }
+        } else if room.rewritten_bytes > room.new_bytes {
             Self::NearQuota { applied, room }
         } else {
             Self::Anchored { applied, room_bytes: room.new_bytes }
@@ -282,9 +292,10 @@ impl Reply {
     pub fn as_anchored(&self) -> Option<(u64, Room)> {
         match *self {
             Self::Anchored { applied, room_bytes } => {
-                Some((applied, Room { new_bytes: room_bytes, rewritten_bytes: room_bytes }))
+                Some((applied, Room { new_bytes: room_bytes, rewritten_bytes: room_bytes, is_shared: false }))
             }
             Self::NearQuota { applied, room } => Some((applied, room)),
+            Self::Shared { applied, room } => Some((applied, Room { is_shared: true, ..room })),
             _ => None,
         }
     }

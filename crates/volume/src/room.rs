@@ -66,7 +66,7 @@ impl Allowance {
             rewritten_bytes = share_bytes.min(self.left.lock().bytes).min(disk_bytes).max(new_bytes);
         }
         txn.promise_disk_room(volume, rewritten_bytes);
-        Ok(Room { new_bytes, rewritten_bytes })
+        Ok(Room { new_bytes, rewritten_bytes, is_shared: volumes > 1 })
     }
 
     /// Only the quota and the disk refuse it, however the last room has been divided.

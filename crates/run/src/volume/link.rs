@@ -17,7 +17,7 @@ use keelbox_resp::Bearings;
 use keelbox_volume::{
     holder::SessionId,
     lane::Piece,
-    protocol::{self, Failure, PEER_PATIENCE, Reply, Request},
+    protocol::{self, Failure, PEER_PATIENCE, Reply, Request, Room},
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -234,6 +234,8 @@ impl Link {
     fn bind(&self, reply: &Reply) -> Result<(), End> {
         let (applied, room) = reply.as_anchored().ok_or(Diverged)?;
         let mut state = self.shared.state.lock();
+        // A first reply cannot say.
+        let room = Room { is_shared: state.store.room.is_shared, ..room };
         let batches = state.store.client.connected(applied)?;
         state.store.handle_anchored(&batches, room);
         state.store.bytes_per_second = None;

@@ -1,6 +1,7 @@
 //! Long requests that the conversation itself keeps waiting.
 
 use super::*;
+use crate::batch::Order;
 
 const STEP: Duration = Duration::from_millis(50);
 

@@ -122,7 +122,7 @@ pub struct Store {
     growth_bytes: u64,
     pub(super) promises: Promises,
     /// After the last anchored change.
-    room: Room,
+    pub(super) room: Room,
     /// The fleet's level has [`Fetch::Holes`], [`Fetch::SweptUsage`] and [`Fetch::Claim`].
     pub(super) may_ask_more: bool,
     pub(super) claims: Claims,
@@ -319,6 +319,7 @@ impl Store {
         let passing_bytes = passing_bytes + if is_rewrite { 0 } else { self.claims.asked_bytes };
         // Nothing paces a write that has been admitted, so other volumes must know of a large one beforehand.
         let is_large = bytes as u64 > LEAST_PACED_BYTES && !is_rewrite && room_bytes < AMPLE_BYTES;
+        let is_large = is_large && self.room.is_shared;
         match () {
             () if bytes == 0 || Some(needed_bytes) <= self.claims.granted_bytes => Ok(()),
             () if needed_bytes > room_bytes || is_large && self.may_ask_more => {
