@@ -153,7 +153,7 @@ def test_a_write_that_is_sent_just_before_a_close_runs_ahead_of_the_next(
 
 @pytest.mark.bug("B3401")
 def test_only_the_end_of_a_long_request_waits_for_a_closed_connection(labs: Labs) -> None:
-    """While the ledger is away, the closed connection's write is pending, and would be cut for whoever waited."""
+    """With the ledger away, the closed connection's write would be cut for whoever waited."""
     lab = labs.start(hosts=1)
     with connected(lab, lab.tenants[0]) as connect:
         stayer, leaver = connect.client(), connect.client()

@@ -604,7 +604,9 @@ def test_large_writes_side_by_side_never_get_the_same_room(
 ) -> None:
     set_quota(runner, "300MiB")
     source = f"file = os.open('f', os.O_CREAT | os.O_WRONLY); data = bytes({mebibytes} << 20)\n"
-    command = python(AT_THE_QUOTA + source + "print(), input(), print(), input(), print(fits(os.write, file, data))")
+    command = python(
+        AT_THE_QUOTA + source + "print(), input(), print(), input(), print(fits(os.write, file, data))"
+    )
     with ExitStack() as stack:
         runs = [stack.enter_context(runner.start(command, f"--volume=v{it}")) for it in range(volumes)]
         # In the second turn each has heard of the others.
