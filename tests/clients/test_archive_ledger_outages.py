@@ -158,9 +158,10 @@ def test_an_archiver_that_cannot_reach_a_tenants_group_is_waited_for(labs: Labs)
 
 
 @pytest.mark.bug("B1952")
-def test_a_deletion_waits_for_an_archive_that_neither_the_ledger_nor_its_owner_knows(labs: Labs) -> None:
+def test_a_deletion_waits_for_an_archive_that_has_never_called_its_owner(labs: Labs) -> None:
     Archive.beside(lab := labs.start(hosts=1, tenants=0)).once()
     lab.admin("tenant", "create", "later")
+    eventually("its owner has read the register", (lab.disk("host-0") / "archives").exists)
     lose_the_ledger(lab)
     assert lab.operate("tenant", "delete", "later", "--yes", "--timeout=5s").returncode, (
         "the archive is passed over"
