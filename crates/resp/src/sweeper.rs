@@ -339,7 +339,11 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
                 // Counting is far quicker before the keys are deleted than among the deletions.
                 if agenda.deadline.is_some() && !std::mem::replace(&mut has_counted, true) {
                     pacing = None;
-                    session.tally_expired().await?;
+                    // Its steps are too long for the crew, where those of many tenants would stand ahead of the committer.
+                    let counter = session.clone();
+                    tokio::spawn(async move { counter.tally_expired().await })
+                        .await
+                        .map_err(|_| stopped())??;
                 }
                 // New lifetimes cannot wait for the end of a long sweep, since the timeline would forget their starts.
                 // Until those in hand are done they stay noted, as a renamed key can lie behind the bookmark.
