@@ -245,7 +245,7 @@ fn a_slow_way_to_an_owner_that_the_ledger_hears_costs_few_questions_and_no_alarm
         client.fleet.run_for(end - client.fleet.world.now());
     });
     println!("{calm:?}, and then {congested:?}");
-    assert!(congested.to_ledger < calm.to_ledger + 50 && congested.to_mirrors == calm.to_mirrors);
+    assert!(congested.to_ledger < calm.to_ledger + 20 && congested.to_mirrors == calm.to_mirrors);
 }
 
 /// B3052
