@@ -83,6 +83,9 @@ A lone packet that is lost between hosts takes 30 ms longer to be sent again, on
 One more run of each of the last two is left out, since other work on the machine raised its p99 to 400 ms. Segments to and from clients did not change, as their replies came within 36 ms.
 An idle host's count there is mostly its mirrors', and varied more than five trunks could change it. By arithmetic, a host with 108 trunks each way now sends about 40 segments a second on them.
 
+In `scripts/bench relayed-transfers`, a `GET` of 1 MB on one connection seemed a sixth slower with the sockets' changes. With both fleets up and taking turns of 100 ms, it took 4.03 and 3.73 ms with them, and 4.05 and 3.65 without.
+The other transfers' rates overlapped. The machine was too busy to show a difference of a tenth.
+
 ## When the network is congested
 
 [B3052](bugs/B3052-a-congested-network-fed-its-own-storm.md) has what a relay added to a congestion. Resends were a smaller part than expected: behind a queue that jumped by 40 ms on average five times a second, the trial resent 0.06 segments for a request at 20 ms, and 0.03 at 50.
