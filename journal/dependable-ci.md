@@ -59,11 +59,23 @@ The bug that the test is for added about 230 MiB at 480,000 fields. Two thirds o
 
 **It was undone,** since a second reader found it looser, and its race was smaller but not gone. It passed ten times at a load of 100 to 195, but one of those runs used 42 of its 60 s.
 Taking the repeats in turn would end it, but then no two copies need be in memory at once.
+A later profile, at a load of 105, had 8.8 s of processor time in five tries, and no function above 9%. Slowing the fleet's clocks would end the race too, but is a longer limit by another name, and was not built. **The race stands.**
 
 ## Tests that fail on a starved machine
 
 `test_a_write_that_is_larger_than_the_free_space_is_refused_and_harms_nothing` got `UNKNOWN` after 4 s for its 60 MiB, where it demands `TRYAGAIN`. It ran beside the Rust tests, the models and other builds, while the load was between 110 and 330.
-At a load of 36 it passed 12 of 12, but the call took 2.3 to 2.8 s, with the client's sending. Where that goes was not traced. **The margin is thin, and the test is unchanged.**
+At a load of 36 it passed 12 of 12, but the call took 2.3 to 2.8 s. That was the product's: the write was run 64 times, and refused for memory and not by the disk ([B3371](bugs/B3371-a-large-write-was-charged-twice.md)). The test now demands the disk's refusal.
+
+Two tests of `test_pipelines_moved.py` failed in one minute, in a build with new work on trunks. Each was then pinned to one core beside loops that only spin.
+
+| Test | Beside | Without that work | With it |
+|---|---|---|---|
+| A client may write a whole pipeline before it reads, relayed | 8 or 16 loops | 3 of 3 passed, with 8 | 5 of 5 passed, with 16 |
+| | 50 loops | 2 of 3 failed, with the same refusal of the same request | Not run |
+| Thousands of connections follow their tenant | 4 loops | 1 of 1 passed | 2 of 2 passed |
+| | 14 loops | 1 of 1 failed, with two of the same errors | Not run |
+
+So starving them is enough. By reading, the first gets the refusal that is meant for a client that has been kept from sending for 4 s. The second is a flood, and had not been given its own cores. Neither test was changed.
 
 `test_a_stranger_who_knows_a_name_cannot_hold_that_tenants_lock` has a write wait behind a `KEYS` of a million keys, and demands no error. It was suspected that a stranger's login still kept the lock.
 These are rounds of 13 s, at a load of 170 to 195.
@@ -84,8 +96,8 @@ Each was seen once, and neither test was changed.
 
 | Test | What it got | What was tried |
 |---|---|---|
-| `test_a_tenant_at_its_quota_can_fill_it_again_straight_after_a_flush` | `UNKNOWN` after 4 s, for the 7 MiB that follow the flush | 907 repeats took about 0.4 s, and at most 1.5. On a ninth of a core it took 1.9 s. The logs show no election, and the machine was not short of memory. It ran beside two tests of large flushes in a starved session, which is the likeliest cause |
-| `test_no_holder_serves_a_tenant_before_the_stand_ins_are_heard[paused]` | A closed connection, where an error was expected. Nothing was served | 60 repeats, with the `GET` from 0 to 6 s after the pause, all got `TRYAGAIN`. It was seen on unfinished work. A host that hears of the suspension does close its clients, after 0.5 s |
+| `test_a_tenant_at_its_quota_can_fill_it_again_straight_after_a_flush` | `UNKNOWN` after 4 s, for the 7 MiB that follow the flush | 907 repeats took about 0.4 s, and at most 1.5. On a ninth of a core it took 1.9 s. The logs show no election, and the machine was not short of memory. It ran beside two tests of large flushes in a starved session, which is the likeliest cause: it needs 0.25 to 0.4 s of a core, and beside 22 spinning loops the two replies took 3.3 to 4.5 s, in five runs that all passed |
+| `test_no_holder_serves_a_tenant_before_the_stand_ins_are_heard[paused]` | A closed connection, where an error was expected. Nothing was served | 60 repeats, with the `GET` from 0 to 6 s after the pause, all got `TRYAGAIN`. It was seen on unfinished work. A host that hears of the suspension does close its clients, after 0.5 s. Nor did it show in 40 more runs, in six beside 14 spinning loops, or in six with pauses of up to 48 s and the `GET` up to 12 s later |
 
 ## Waits that stay over half of their limit
 
