@@ -203,6 +203,33 @@ def test_a_held_attempt_changes_nothing_though_its_sdk_has_set_its_clock_back(
     assert store.get("key") == b"newer"
 
 
+@pytest.mark.bug("B3402")
+@pytest.mark.parametrize(
+    ("sender", "lead"),
+    [("CRTS3NativeClient/0.1.x", -3), ("CRTS3NativeClient/0.1.x", 3), ("unheard-of/1.0", -3)],
+)
+def test_an_attempt_changes_nothing_though_its_sender_gives_them_all_one_number(
+    fleet: Fleet, tenant: Tenant, monkeypatch: pytest.MonkeyPatch, sender: str, lead: int
+) -> None:
+    """An earlier one has been held, and a later one follows a lost reply."""
+    store, path, same = (
+        Store.with_bucket(fleet, tenant),
+        f"/{BUCKET}/key",
+        naming(f"aws-cli/2.36.47 {sender}"),
+    )
+    now = datetime.now(UTC)
+
+    def attempt(seconds: int) -> int:
+        with monkeypatch.context() as patch:
+            patch.setattr("botocore.auth.get_current_datetime", lambda: now + timedelta(seconds=seconds))
+            return store.send_signed("PUT", path, same, b"older")[0]
+
+    assert attempt(0) == 200
+    store.put("key", b"newer")
+    assert attempt(lead) == 200
+    assert store.get("key") == b"newer"
+
+
 @pytest.mark.bug("B3002")
 def test_a_first_attempt_that_is_sent_twice_deletes_nothing_newer(fleet: Fleet, tenant: Tenant) -> None:
     store = Store.with_bucket(fleet, tenant)

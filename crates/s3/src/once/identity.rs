@@ -17,6 +17,8 @@ const UNIQUE_IDS: [(&str, Dates); 6] = [
     ("rclone", Dates::Corrected),
 ];
 const ANY_SDK: &str = "aws-sdk-";
+/// The AWS Common Runtime adds this to the agent of the library whose requests it sends.
+const CRT: &str = "CRTS3NativeClient";
 
 /// How a library dates a call's attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,21 +26,25 @@ pub enum Dates {
     InOrder,
     /// It sets its clock by the answers, so a host that delays one can have a later attempt dated earlier.
     Corrected,
+    /// It signs one request afresh for each attempt, so all have one number.
+    Unnumbered,
 }
 
 /// `None` unless a request with these `User-Agent` and `x-amz-user-agent` headers has an id that no other call has.
 pub fn known_library<'a>(agents: impl IntoIterator<Item = &'a str>) -> Option<Dates> {
     let products = agents.into_iter().flat_map(str::split_ascii_whitespace);
-    let mut found = None;
+    let (mut found, mut sender) = (None, Dates::InOrder);
     for (name, _) in products.filter_map(|product| product.split_once('/')) {
         if let Some((_, dates)) = UNIQUE_IDS.iter().find(|(known, _)| name.eq_ignore_ascii_case(known)) {
             found = found.max(Some(*dates));
+        } else if name == CRT {
+            sender = Dates::Unnumbered;
         } else if name.starts_with(ANY_SDK) {
             // An application may add any name to its SDK's.
             return None;
         }
     }
-    found
+    found.map(|dates| dates.max(sender))
 }
 
 /// Which of its call's attempts a request says that it is.
@@ -58,13 +64,16 @@ impl Ordinal {
     }
 
     /// Whether it can be of the same call as the attempt that `ran`.
+    ///
+    /// One that was signed no later always can, however its client counts. A held attempt is such a one. Were it another call's,
+    /// with the same target and body, it would overlap the one that ran, and could have taken effect right beside it.
     pub fn fits(self, ran: Self, dates: Dates) -> bool {
-        match self.number.cmp(&ran.number) {
-            Ordering::Less => dates == Dates::Corrected || self.signed <= ran.signed,
-            // A browser or a proxy sends the very same request again.
-            Ordering::Equal => self.signed == ran.signed,
-            Ordering::Greater => true,
-        }
+        self.signed <= ran.signed
+            || match self.number.cmp(&ran.number) {
+                Ordering::Less => dates != Dates::InOrder,
+                Ordering::Equal => dates == Dates::Unnumbered,
+                Ordering::Greater => true,
+            }
     }
 }
 
@@ -84,6 +93,8 @@ mod tests {
             (&["aws-sdk-cpp/1.11.920 ua/2.1 api/S3 lang/c++#C++11"], false),
             (&["aws-sdk-cpp/1.11.920 Boto3/1.45.11"], false),
             (&["rclone/v1.71.0", "aws-sdk-rust/1.3.8"], false),
+            (&["aws-sdk-cpp/1.11.920 CRTS3NativeClient/0.1.x"], false),
+            (&["CRTS3NativeClient/0.1.x"], false),
             (&["not-boto3/1.0 app/boto3 boto3"], false),
             (&[], false),
         ] {
@@ -92,12 +103,12 @@ mod tests {
     }
 
     #[test]
-    fn a_call_signs_each_attempt_once_and_in_order() {
+    fn only_a_later_request_can_be_another_calls() {
         let ran = Ordinal::new("ttl=20270110T140000Z; attempt=2; max=5", 100);
         let fits =
             |request| [99, 100, 101].map(|signed| Ordinal::new(request, signed).fits(ran, Dates::InOrder));
         assert_eq!(fits("attempt=1"), [true, true, false]);
-        assert_eq!(fits("attempt=2; max=5"), [false, true, false]);
+        assert_eq!(fits("attempt=2; max=5"), [true, true, false]);
         assert_eq!(fits("attempt=3; max=5"), [true; 3]);
     }
 }
