@@ -17,17 +17,20 @@ A lifetime's start is at first only in its owner's memory, and a copy did not ha
 The owner stores the starts before it pins a version. From then until the pin, a write asks for the time before it sets a lifetime, and so stores its end at once.
 It waits for the starts as long as for any commit, which is 5 s.
 
-A tenant that can commit nothing is copied as it is after a second, since a copy matters most then. Its newest lifetimes end late, as they would after a crash. By reading, so do those of one whose thread stalls, between its write and telling the background of it, until that write is sealed and pinned.
+A tenant that can commit nothing is copied as it is after a second, since a copy matters most then. From level 10 its owner sends the starts along, sealed in one more segment that names the version (`region/src/open/aside.rs`).
+A point and a backup are already a list of segments, so neither has a new format, and 0.9.0 passes over it. The copy stores the starts, and looks there before it falls back on the ledger's time. That had been put off on the guess that both formats must change.
 
-That is a limit by choice, and not by proof. The starts could travel beside the version, in new formats of point and backup. But no client was told an earlier end, and a lifetime may start 8 s late in any unhealthy fleet. [The manual](../../docs/internals/archive.md#recovering-a-tenant) states it, and the test asserts that bound.
+What is left is what the source itself cannot do better. Starts die with their owner's process, so a copy from a later process has the [bound of a crash](../../docs/internals/archive.md#recovering-a-tenant).
+By reading, so has a lifetime whose thread stalls, between its write and telling the background of it, until a healthy tenant has sealed and pinned that write.
 
 ## Test
 
-`pytest tests/clients -k B895`.
+`pytest tests/clients -k B895`. With both mirrors dead, a recovered lifetime started 1.9 s after its reply from an archive, and 1.0 s after it from a backup. The test now allows 0.5 s.
 
 ## Cost
 
 A copy can wait for one commit. Meanwhile a write with a lifetime takes two trips to the ledger.
+A copy of a tenant that can commit nothing is up to about 25 KiB larger. A generation that inherits an unstarted lifetime makes one read, beside its question to the ledger.
 
 ## What failed
 

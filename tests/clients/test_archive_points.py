@@ -338,18 +338,19 @@ def test_a_recovery_keeps_to_its_timeout_if_its_host_hangs(labs: Labs) -> None:
 
 
 @pytest.mark.bug("B895")
-def test_a_lifetime_ends_at_most_8_s_late_if_its_source_could_commit_nothing(labs: Labs) -> None:
-    archive = Archive.beside(lab := labs.start())
+@pytest.mark.parametrize("kind", ["archive", "backup"])
+def test_a_lifetime_ends_on_time_though_its_source_could_commit_nothing(labs: Labs, kind: str) -> None:
+    source = Archive(lab := labs.start(), f"{labs.folder}/{kind}")
     mirrors = lab.others(tenant := lab.tenants[0])
     sent = time.time()
     lab.insist(tenant, "SET", "lock", "held", "EX", 600)
     answered = time.time()
     lab.kill(*mirrors)
-    archive.once()
+    source.once() if kind == "archive" else lab.admin("tenant", "backup", tenant.name, "--out", source.url)
     lab.start(*mirrors)
     lab.settle()
-    ends = lab.insist(archive.recover(tenant.name, "back"), "PEXPIRETIME", "lock")
-    assert sent - 0.5 < ends / 1000 - 600 < answered + 8.5
+    ends = lab.insist(source.recover(tenant.name, "back"), "PEXPIRETIME", "lock")
+    assert sent - 0.5 < ends / 1000 - 600 < answered + 0.5
 
 
 @pytest.mark.bug("B1468")

@@ -24,6 +24,13 @@ pub(crate) struct Pass {
     pub closed: CancellationToken,
 }
 
+/// The task that does a tenant's upkeep.
+pub(crate) struct Settler {
+    pub calls: mpsc::UnboundedSender<oneshot::Sender<()>>,
+    /// What only this process knows, if there is any.
+    pub known: Box<dyn Fn() -> Option<Vec<u8>> + Send>,
+}
+
 /// The passes of one fence. Generations share it for as long as their fences grant the same.
 pub(crate) struct Access {
     pub tenant: TenantId,
@@ -35,7 +42,7 @@ pub(crate) struct Access {
     /// For the enclave's own work. The others end with it.
     pub upkeep: Arc<Pass>,
     /// See [`crate::Session::calls_to_settle`].
-    pub settler: Arc<Mutex<Option<mpsc::UnboundedSender<oneshot::Sender<()>>>>>,
+    pub settler: Arc<Mutex<Option<Settler>>>,
     pub tenure: Arc<Tenure>,
 }
 
@@ -104,7 +111,7 @@ impl Access {
     /// Returns once the tenant's background work has stored what only this process knows, or has failed to.
     pub async fn settle(&self) {
         let (call, answer) = oneshot::channel();
-        let _ = self.settler.lock().as_ref().map(move |settler| settler.send(call));
+        let _ = self.settler.lock().as_ref().map(move |settler| settler.calls.send(call));
         let _ = answer.await;
     }
 }

@@ -57,11 +57,28 @@ pub struct Pinned {
     /// The head's, or a later one that is not yet anchored.
     pub version: Version,
     pub folder: Folder,
+    /// A segment that is in no folder, and that a copy needs too.
+    pub aside: Option<keelbox_region::Chunk>,
     serving: Arc<Serving>,
     _hold: Hold,
 }
 
 impl Pinned {
+    /// `is_settled` says that the version has all that its owner knows.
+    fn new(serving: Arc<Serving>, head: Head, version: Version, is_settled: bool, _hold: Hold) -> Self {
+        let (folder, is_due) =
+            (serving.folder.clone(), !is_settled && serving.env.machine.levels.allow(Level::TEN));
+        let known = serving.access.settler.lock().as_ref().filter(|_| is_due).and_then(|it| (it.known)());
+        let aside = known.map(|it| folder.seal_aside(serving.generation.number, &version, &it));
+        Self { head, version, folder, aside, serving, _hold }
+    }
+
+    /// All that a copy needs, given what the version does.
+    pub fn with_aside(&self, mut needs: Vec<Extent>) -> Vec<Extent> {
+        needs.extend(self.aside.iter().map(|it| Extent { segment: it.segment, len: it.end() }));
+        needs
+    }
+
     /// Deals with a failed read of the folder. `Ok` means that it is healed, and can be read again.
     pub async fn recover(&self, error: RegionError) -> Result<(), Error> {
         let (serving, env) = (&self.serving, &self.serving.env);
@@ -83,14 +100,15 @@ impl Pinned {
 
 impl Tenant {
     /// A lifetime's start is at first only in this process's memory, and a copy without it would start it later. So this has
-    /// the starts stored. While the result is held, each new lifetime is stored with its start.
-    async fn settle_for_copy(&self) -> Result<Arc<()>, Error> {
+    /// the starts stored. While the result is held, each new lifetime is stored with its start. It also says whether they
+    /// could be stored.
+    async fn settle_for_copy(&self) -> Result<(Arc<()>, bool), Error> {
         let serving = self.serving().await?;
         let takes_writes = serving.would_publish() && serving.obstacle().is_none();
         let (copy, patience) =
             (serving.copies.clone(), if takes_writes { serving.env.limits.stall } else { SETTLING });
-        let _ = tokio::time::timeout(patience, serving.access.settle()).await;
-        Ok(copy)
+        let is_done = tokio::time::timeout(patience, serving.access.settle()).await.is_ok();
+        Ok((copy, is_done && takes_writes && serving.would_publish() && serving.obstacle().is_none()))
     }
 
     /// Takes no writes for `span`.
@@ -109,12 +127,14 @@ impl Tenant {
 
     /// Holds on to the newest sealed version, and gives what it needs. It need not be anchored.
     pub async fn pin_newest(&self) -> Result<(Pinned, Vec<Extent>), Error> {
-        let _copy = self.settle_for_copy().await?;
+        let (_copy, is_settled) = self.settle_for_copy().await?;
         loop {
             let serving = self.serving().await?;
-            let (head, folder) = (serving.head.lock().clone(), serving.folder.clone());
-            if let Some((version, needs, _hold)) = serving.region.hold_newest() {
-                return Ok((Pinned { head, version, folder, serving, _hold }, needs));
+            let head = serving.head.lock().clone();
+            if let Some((version, needs, hold)) = serving.region.hold_newest() {
+                let pinned = Pinned::new(serving, head, version, is_settled, hold);
+                let needs = pinned.with_aside(needs);
+                return Ok((pinned, needs));
             }
             tokio::time::sleep(SEALING).await;
         }
@@ -279,20 +299,15 @@ impl Enclave {
     /// Holds on to a version that has every write acknowledged before this call.
     pub async fn pin(&self, name: &TenantName) -> Result<Pinned, Error> {
         let tenant = self.tenant(name).await?;
-        let _copy = tenant.settle_for_copy().await?;
+        let (_copy, is_settled) = tenant.settle_for_copy().await?;
         let serving = tenant.serving().await?;
         let confirmed = tenant.session_without_seat().await?.receipt().await?;
         if confirmed.generation() != serving.generation {
             return Err(Error::try_again("the tenant has just booted again"));
         }
-        let (_hold, head) = serving.region.hold_with(|| serving.head.lock().clone());
-        Ok(Pinned {
-            version: head.version(),
-            head,
-            folder: serving.folder.clone(),
-            serving: serving.clone(),
-            _hold,
-        })
+        let (hold, head) = serving.region.hold_with(|| serving.head.lock().clone());
+        let version = head.version();
+        Ok(Pinned::new(serving, head, version, is_settled, hold))
     }
 
     async fn ask(&self, name: &TenantName, order: impl FnOnce(Answer) -> Order) -> Result<Head, Error> {

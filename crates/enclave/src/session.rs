@@ -245,10 +245,14 @@ impl Session {
     }
 
     /// For the one task that does this tenant's upkeep in the background. It is called before the tenant changes hands
-    /// or is kept still, and drops each call once it has stored what only it knows.
-    pub fn calls_to_settle(&self) -> mpsc::UnboundedReceiver<oneshot::Sender<()>> {
+    /// or is kept still, and drops each call once it has stored what only it knows. A copy that is made though it could not
+    /// takes what is `known` along, as its [`Txn::aside`].
+    pub fn calls_to_settle(
+        &self,
+        known: impl Fn() -> Option<Vec<u8>> + Send + 'static,
+    ) -> mpsc::UnboundedReceiver<oneshot::Sender<()>> {
         let (settler, calls) = mpsc::unbounded_channel();
-        *self.access.settler.lock() = Some(settler);
+        *self.access.settler.lock() = Some(crate::access::Settler { calls: settler, known: Box::new(known) });
         calls
     }
 

@@ -177,10 +177,15 @@ pub fn schedule(shared: &Arc<Shared>, session: &Session, work: Agenda) {
     let before = state.agenda;
     state.agenda.merge(work);
     if !std::mem::replace(&mut state.is_running, true) {
-        tokio::spawn(in_crew(run(shared.clone(), session.for_upkeep(), session.calls_to_settle())));
+        tokio::spawn(in_crew(run(shared.clone(), session.for_upkeep(), calls_to_settle(shared, session))));
     } else if state.agenda != before {
         shared.sweeper.changed.notify_one();
     }
+}
+
+fn calls_to_settle(shared: &Arc<Shared>, session: &Session) -> UnboundedReceiver<Sender<()>> {
+    let shared = Arc::downgrade(shared);
+    session.calls_to_settle(move || shared.upgrade()?.timeline.for_a_copy())
 }
 
 pub async fn watch_for_new_generations(enclave: &Enclave, tenants: &Tenants) {
@@ -229,7 +234,7 @@ async fn run(shared: Arc<Shared>, mut session: Session, mut calls: UnboundedRece
                 Ok(next) if next.tenant_id() == session.tenant_id() => session = next,
                 _ => return,
             }
-            calls = session.calls_to_settle();
+            calls = calls_to_settle(&shared, &session);
         }
         let wake = {
             let state = &mut *sweeper.state.lock();

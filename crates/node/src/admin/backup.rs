@@ -44,6 +44,7 @@ async fn send_all(
     // opened version needs are that version.
     let version = head.version();
     let needs = read(enclave, &pinned, move |folder| Ok(folder.open(&version)?.needs())).await?;
+    let needs = pinned.with_aside(needs);
     let bytes = needs.iter().map(|extent| extent.len).sum();
     let mut tally = Tally::new(&head, bytes);
     send(pieces, Piece::Start { head, bytes }).await?;
@@ -71,6 +72,9 @@ pub(super) async fn next_chunk(
     rest: Range<u64>,
     live: &mut Option<BTreeSet<u64>>,
 ) -> Result<Option<Chunk>, Error> {
+    if let Some(aside) = pinned.aside.as_ref().filter(|it| it.segment == segment) {
+        return Ok((!rest.is_empty()).then(|| aside.clone()));
+    }
     let read_at = |offset: u64| {
         let most = (rest.end - offset).min(CHUNK_BYTES) as usize;
         read(enclave, pinned, move |folder| Ok(folder.read(segment, offset, most)?))

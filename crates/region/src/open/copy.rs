@@ -66,12 +66,13 @@ impl Copying {
     pub fn finish(self, after: u64, time: u64) -> Result<Version, Error> {
         self.work();
         let Self { source, target, generation, table, left } = self;
+        let aside = source.aside(generation);
         let mut copy =
             Opened { folder: target, version: Version { number: after, ..Version::EMPTY }, table, ..source };
         // Its sessions are of another history, and their replies are none of a clone's business.
         (copy.tree.folded, copy.docket) = (after, Default::default());
         let copy = copy.begin(generation, u64::MAX);
-        left.into_inner().and_then(|_| commit(&copy, time)).inspect_err(|_| {
+        left.into_inner().and_then(|_| commit(&copy, time, aside?)).inspect_err(|_| {
             let made = Vec::from_iter(copy.0.state.lock().table.all().map(|segment| segment.id));
             let _ = copy.folder().remove(&made);
         })
@@ -116,12 +117,13 @@ fn filler(cipher: &Cipher, offset: u64, gap_bytes: u64) -> Option<Vec<u8>> {
 }
 
 /// Makes the copy's one commit. Its checkpoint has the whole tail folded in, so nobody looks for an earlier one.
-fn commit(copy: &Region, time: u64) -> Result<Version, Error> {
+fn commit(copy: &Region, time: u64, aside: Option<Bytes>) -> Result<Version, Error> {
     fold(copy)?;
     let mark = |txn: &mut Txn<'_>| {
         for (volume, _) in txn.scan(Space::Holders, b"", usize::MAX)? {
             txn.delete(Space::Holders, &volume)?;
         }
+        txn.keep_aside(aside.clone())?;
         txn.put(Space::System, RESTORED_AT, Bytes::copy_from_slice(&time.to_le_bytes()))
     };
     let mut pins = Pins::default();

@@ -3,6 +3,7 @@
 //! It reads the version's commit, the commits back to the newest tree, and its levels' roots, and checks that
 //! every listed segment is there and long enough. Whatever lies past the version is ignored.
 
+mod aside;
 mod beyond;
 mod copy;
 mod diagnose;

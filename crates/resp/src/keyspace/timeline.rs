@@ -6,7 +6,7 @@
 //! background soon replaces the ticket by a deadline.
 //!
 //! A crash loses these notes, and a slow clock delays the background. So the write also stores its commit's deadline,
-//! and no lifetime starts later than that.
+//! and no lifetime starts later than that. A copy of a tenant whose background can commit nothing takes the notes along.
 
 use std::{
     collections::VecDeque,
@@ -66,9 +66,18 @@ pub struct AwaitsStart(Arc<()>);
 #[derive(Clone, Default)]
 pub(super) struct Known {
     /// Every request with this ticket or an earlier one had arrived by this time. Both rise.
-    starts: VecDeque<(u64, u64)>,
+    starts: Starts,
     /// A generation, and when the ledger took the last of what it found in the region.
     inherited: Option<(u64, Reading)>,
+    /// The generation from which the region was copied, and those of its `starts`.
+    copied: Option<(u64, Arc<Starts>)>,
+}
+
+/// Tickets and times.
+type Starts = VecDeque<(u64, u64)>;
+
+fn start_among(starts: &Starts, ticket: u64) -> Option<u64> {
+    starts.get(starts.partition_point(|(newest, _)| *newest < ticket)).map(|(_, time)| *time)
 }
 
 impl Timeline {
@@ -120,13 +129,22 @@ impl Timeline {
         Arc::strong_count(&self.awaited.0) > 1
     }
 
+    /// The starts, which a copy reads when it [inherits](Self::inherit).
+    pub fn for_a_copy(&self) -> Option<Vec<u8>> {
+        let starts = &self.known().starts;
+        (!starts.is_empty()).then(|| postcard::to_stdvec(starts).expect("numbers serialise"))
+    }
+
     /// Ends a [`Wait::InheritedTime`].
     pub async fn inherit(&self, session: &Session) -> Result<(), Error> {
-        let (generation, time) = session.inherited_time().await?;
+        let ((generation, time), aside) =
+            tokio::try_join!(biased; session.inherited_time(), session.transact(|txn| txn.aside()))?;
         let known = &mut *self.known.lock();
-        let inherited = &mut Arc::make_mut(known).inherited;
+        let Known { inherited, copied, .. } = Arc::make_mut(known);
         if inherited.is_none_or(|(known, _)| known < generation) {
             *inherited = Some((generation, time));
+            *copied =
+                aside.and_then(|(of, starts)| Some((of, Arc::new(postcard::from_bytes(&starts).ok()?))));
         }
         Ok(())
     }
@@ -146,11 +164,14 @@ impl Timeline {
     ) -> Result<Option<u64>, Wait> {
         // A backup can bring in the tickets of another tenant's generation with the same number.
         if generation == serving && ticket <= self.tickets.load(SeqCst) {
-            let first = known.starts.partition_point(|(newest, _)| *newest < ticket);
-            return Ok(known.starts.get(first).map(|(_, time)| *time));
+            return Ok(start_among(&known.starts, ticket));
         }
         let inherited = known.inherited.filter(|(known, _)| *known >= serving);
         let (_, time) = inherited.ok_or(Wait::InheritedTime)?;
+        let copied = known.copied.as_ref().filter(|(of, _)| *of == generation);
+        if let Some(start) = copied.and_then(|(_, starts)| start_among(starts, ticket)) {
+            return Ok(Some(start));
+        }
         // An undated lifetime is from a release whose log ran ahead of its requests, and has no other bound.
         let by_the_log = Some(time.earliest).filter(|logged| !is_dated && *logged > LedgerTime::ZERO);
         Ok(Some(by_the_log.unwrap_or(time.latest).as_millis()))
