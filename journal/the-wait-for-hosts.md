@@ -61,6 +61,8 @@ A new group is spared. It has no tenant to serve wrongly, and every test begins 
 I meant to spare a survivor's restart too, in a group of three with one member excused, by counting that member as running on. It changed nothing: the other survivor then starts again by itself, since no peer would remember if it had been replaced.
 That is also why its process cannot vouch for the group. It may be an old machine that was cut off, while its replacement committed entries with a peer whose disk has now gone back. So that restart waits too, and its group answers after 3.4 s, where it took under 1 s.
 
+The simulator's storms lose those 3 s too. Its first 24 seeds with blocking pops checked 1,607 pops before, and 1,202 after. That test now plays twice the seeds for the same least number. Lengthening a storm by each wait would give the rest back, and was not built.
+
 ## The model
 
 `noticing` now has the wait, links that a host leaves, a file that is unread and later mended, the loss of every disk, and several landmarks for a host. It calls `Landmarks`.

@@ -31,6 +31,8 @@ def link_by_proxies(lab: Lab, *pairs: tuple[str, str]) -> list[Proxy]:
         lab.start(node, flags=[f"--via={peer}=127.0.0.1:{it.address[1]}" for peer, it in own.items()])
         proxies += list(own.values())
     wait_for_replicas(lab)
+    # It is answered once every group has waited for its hosts.
+    lab.admin("tenant", "list")
     lab.settle()
     return proxies
 

@@ -12,24 +12,24 @@ const ROUND_TRIP: Duration = Duration::from_millis(200);
 
 #[test]
 fn a_push_stays_until_it_is_popped_and_no_pop_comes_back() {
-    check_seeds(run_with_queues, SEEDS);
+    check_seeds(run_with_queues, 50);
 }
 
 #[test]
 fn the_same_holds_for_pops_that_wait() {
-    check_seeds(run_with_blocking_pops, SEEDS / 2);
+    check_seeds(run_with_blocking_pops, 25);
 }
 
-fn check_seeds(run: fn(u64) -> Result<Run, String>, seeds: u64) {
+fn check_seeds(run: fn(u64) -> Result<Run, String>, pops_a_seed: u64) {
     let (seeds, mut pops) =
-        (std::env::var("KEELBOX_QUEUE_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap()), 0);
+        (std::env::var("KEELBOX_QUEUE_SEEDS").map_or(SEEDS, |seeds| seeds.parse().unwrap()), 0);
     for seed in 0..seeds {
         let run = run(seed).unwrap_or_else(|panic| panic!("seed {seed}: {panic}"));
         assert!(run.report.passed(), "seed {seed}:\n{}\n{}", run.story.join("\n"), run.report);
         pops += run.counts["pops checked"];
     }
     println!("{pops} pops checked");
-    assert!(pops > 50 * seeds);
+    assert!(pops > pops_a_seed * seeds);
 }
 
 #[test]
