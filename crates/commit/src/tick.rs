@@ -97,6 +97,8 @@ pub struct Tick {
     open_bytes: u64,
     haste: Haste,
     batch_sent: Option<Instant>,
+    /// That batch was hurried, on a busy host. A hurry that comes alone costs little, and is not made to wait.
+    is_hurry_common: bool,
     /// Oldest first.
     undurable: VecDeque<Undurable>,
     /// The newest batch of which any commit is durable.
@@ -194,7 +196,7 @@ impl Tick {
     pub fn batch_due(&self, now: Instant) -> Option<Instant> {
         let interval = match self.haste {
             Haste::Nobody => self.slack(),
-            Haste::Anchor if self.open_bytes < FULL_BATCH_BYTES => {
+            Haste::Anchor if self.is_hurry_common && self.open_bytes < FULL_BATCH_BYTES => {
                 self.slack().min(self.trip / BATCHES_PER_TRIP)
             }
             Haste::Anchor | Haste::Connection => Duration::ZERO,
@@ -208,7 +210,8 @@ impl Tick {
     fn spaced_until(&self) -> Option<Instant> {
         let oldest = self.undurable.iter().find(|it| Some(it.batch) > self.answered)?;
         let last = self.batch_sent.filter(|_| self.open_bytes < FULL_BATCH_BYTES)?;
-        Some(last + self.to_durable.max((last - oldest.sent) / 2))
+        let least = if self.is_hurry_common { self.to_durable } else { Duration::ZERO };
+        Some(last + least.max((last - oldest.sent) / 2))
     }
 
     /// Whether the open batch would leave if another host's were lingering here.
@@ -229,6 +232,7 @@ impl Tick {
             return None;
         }
         let is_busy = self.batch_sent.is_some_and(|sent| now - sent < 2 * self.slack());
+        self.is_hurry_common = is_busy && self.haste != Haste::Nobody;
         let may_linger = (is_busy || is_lingering) && self.haste == Haste::Nobody;
         let linger = if may_linger { self.slack().mul_f32(LINGERING_SHARE_OF_SLACK) } else { Duration::ZERO };
         let (missing, is_awaited) =
@@ -349,9 +353,7 @@ mod tests {
         let batch = tick.add_commit(700);
         assert!(tick.end_sealing(now) && tick.close_batch(false, now).is_none());
         assert_eq!([700, 0].map(|cargo| tick.add_commit(cargo)), [batch; 2]);
-        assert!(tick.end_sealing(now) && tick.batch_due(now) == Some(now + 30 * MS / BATCHES_PER_TRIP));
-        tick.hurry(batch);
-        assert!(tick.close_batch(false, now).is_some());
+        assert!(tick.end_sealing(now) && tick.close_batch(false, now).is_some());
         tick.spoke(true, now);
         (0..3).for_each(|_| tick.durable(batch, now + MS));
         assert!(!tick.is_time_to_speak(false, now + MS) && tick.is_time_to_speak(true, now + 2 * MS));
@@ -387,6 +389,20 @@ mod tests {
         );
         assert!(batches[3] <= 125 && batches[4] <= 25 && batches[5] >= 7, "{batches:?}");
         assert_eq!(hurried_batches(150 * MS, FULL_BATCH_BYTES), 500);
+    }
+
+    #[test]
+    fn only_a_busy_hosts_second_hurry_waits_and_not_if_a_connection_does() {
+        let (mut tick, now) = (Tick { trip: 32 * MS, ..Tick::default() }, Instant::now());
+        let waits = [(); 3].map(|()| {
+            tick.add_commit(0);
+            tick.end_sealing(now);
+            let wait = tick.batch_due(now).unwrap() - now;
+            tick.hurry(tick.open);
+            assert!(tick.close_batch(false, now).is_some());
+            wait
+        });
+        assert_eq!(waits, [Duration::ZERO, Duration::ZERO, 4 * MS]);
     }
 
     #[test]

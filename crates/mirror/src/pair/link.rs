@@ -40,8 +40,8 @@ const CHECK: Duration = Duration::from_millis(250);
 const MISSED_CHECKS: u32 = 8;
 /// Half as long again as the time between two heartbeats.
 const OVERDUE: Duration = Duration::from_millis(150);
-/// A pause of either process makes a heartbeat overdue once. So many times in a row, it is behind a backlog.
-const CROWDED_REPEATS: u32 = 3;
+/// A link that takes longer to answer a `Show`, and yet brings commits, has a backlog of those.
+const CROWDED: Duration = Duration::from_millis(500);
 
 pub(crate) struct PairLink {
     pub id: LinkId,
@@ -54,20 +54,25 @@ pub(crate) struct PairLink {
     pub owner: Mutex<Weak<Peer>>,
     users: AtomicUsize,
     has_beaten: AtomicBool,
+    /// A notice has come since the last check.
+    has_notice: AtomicBool,
     heard: Mutex<Heard>,
     /// The other end's latest heartbeat.
     news: watch::Sender<Option<Bytes>>,
     /// Those who wait for a `Shown`, oldest first.
-    showing: Mutex<VecDeque<oneshot::Sender<Vec<Head>>>>,
+    showing: Mutex<VecDeque<Showing>>,
     ended: CancellationToken,
+}
+
+struct Showing {
+    sent: Instant,
+    answer: oneshot::Sender<Vec<Head>>,
 }
 
 /// What the other end last said.
 struct Heard {
     at: Instant,
     news_at: Instant,
-    /// How often commits have stood in for a heartbeat since the last, and when that was last too often.
-    repeats: u32,
     crowded_at: Option<Instant>,
     is_in_use: bool,
     disk: Option<Room>,
@@ -101,10 +106,10 @@ impl PairLink {
             owner: Mutex::default(),
             users: AtomicUsize::new(0),
             has_beaten: AtomicBool::new(false),
+            has_notice: AtomicBool::new(false),
             heard: Mutex::new(Heard {
                 at: now,
                 news_at: now,
-                repeats: 0,
                 crowded_at: None,
                 is_in_use: false,
                 disk: None,
@@ -128,7 +133,7 @@ impl PairLink {
         self.heard.lock().at
     }
 
-    /// When the other end's commits last kept its heartbeats waiting, and so its answers too.
+    /// When the other end's commits last kept its answers waiting.
     pub fn last_crowded(&self) -> Option<Instant> {
         self.heard.lock().crowded_at
     }
@@ -155,14 +160,26 @@ impl PairLink {
 
     /// Shows the other end some heads, and returns the ones seen there that they lack.
     pub async fn show(&self, heads: Vec<Head>) -> Option<Vec<Head>> {
+        self.ended.run_until_cancelled(self.send_show(heads)).await?.ok()
+    }
+
+    fn send_show(&self, heads: Vec<Head>) -> oneshot::Receiver<Vec<Head>> {
         let (answer, answered) = oneshot::channel();
-        {
-            // Held while the frame is queued, so that the answers come in this order.
-            let mut showing = self.showing.lock();
-            showing.push_back(answer);
-            self.outbox.ride(Frame::Show(heads));
+        // Held while the frame is queued, so that the answers come in this order.
+        let mut showing = self.showing.lock();
+        showing.push_back(Showing { sent: Instant::now(), answer });
+        self.outbox.ride(Frame::Show(heads));
+        answered
+    }
+
+    /// Tells a slow link from a slow disk, if commits have gone unanswered: a `Show` waits for no disk.
+    fn sound(&self) {
+        let owner = self.owner.lock().upgrade();
+        let is_unanswered =
+            !self.has_notice.swap(false, Relaxed) && owner.is_some_and(|it| it.is_owed_answers());
+        if is_unanswered && self.showing.lock().is_empty() {
+            drop(self.send_show(Vec::new()));
         }
-        self.ended.run_until_cancelled(answered).await?.ok()
     }
 
     pub fn end(&self) {
@@ -219,21 +236,14 @@ impl PairLink {
                 match frame {
                     Frame::Order(order) => {
                         if matches!(order, Order::Put(..)) {
-                            self.repeat_overdue_news(now);
+                            self.note_commit(now);
                         }
                         session.take(order);
                     }
                     Frame::Notice(notice) => notices.push(notice),
                     Frame::Beat { is_in_use, disk, news } => {
                         let mut heard = self.heard.lock();
-                        *heard = Heard {
-                            at: now,
-                            news_at: now,
-                            is_in_use,
-                            repeats: 0,
-                            disk: Some(disk),
-                            ..*heard
-                        };
+                        *heard = Heard { at: now, news_at: now, is_in_use, disk: Some(disk), ..*heard };
                         drop(heard);
                         if news.is_some() {
                             self.news.send_replace(news);
@@ -244,13 +254,14 @@ impl PairLink {
                     }
                     Frame::Shown(heads) => {
                         // Whoever asked may have given up.
-                        let _ = self.showing.lock().pop_front().map(|answer| answer.send(heads));
+                        let _ = self.showing.lock().pop_front().map(|it| it.answer.send(heads));
                     }
                     Frame::Hello { .. } => return Err(io::Error::other("it has said hello twice")),
                 }
                 next = receiver.try_recv()?;
             }
             session.start_work();
+            self.has_notice.fetch_or(!notices.is_empty(), Relaxed);
             // Looked up last, since a notice may answer an owner that came while the frames were being read.
             let owner = self.owner.lock().upgrade();
             if let Some(owner) = owner {
@@ -260,14 +271,13 @@ impl PairLink {
         }
     }
 
-    /// A heartbeat can be held up behind the commits in a socket's buffer. Those show life as well as it would.
-    fn repeat_overdue_news(&self, now: Instant) {
+    /// Heartbeats and answers can be held up behind the commits in a socket's buffer. Those show life as well as they would.
+    fn note_commit(&self, now: Instant) {
+        let is_crowded = self.showing.lock().front().is_some_and(|oldest| now > oldest.sent + CROWDED);
         let mut heard = self.heard.lock();
+        heard.crowded_at = is_crowded.then_some(now).or(heard.crowded_at);
         if now > heard.news_at + OVERDUE {
-            (heard.news_at, heard.repeats) = (now, heard.repeats + 1);
-            if heard.repeats >= CROWDED_REPEATS {
-                heard.crowded_at = Some(now);
-            }
+            heard.news_at = now;
             self.news.send_if_modified(|news| news.is_some());
         }
     }
@@ -281,6 +291,7 @@ impl PairLink {
                 self.beat(me, None);
             }
             self.has_beaten.store(false, Relaxed);
+            self.sound();
             let heard = self.heard.lock();
             silent = if heard.at == last_heard { silent + 1 } else { 0 };
             unused = if heard.is_in_use || self.is_in_use() { 0 } else { unused + 1 };

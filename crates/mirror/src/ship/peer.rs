@@ -187,6 +187,10 @@ impl Peer {
         self.state.lock().connection.as_ref()?.link.last_crowded()
     }
 
+    pub fn is_owed_answers(&self) -> bool {
+        self.state.lock().connection.as_ref().is_some_and(|it| it.unsynced_bytes > 0)
+    }
+
     pub fn is_connected(&self) -> bool {
         self.state.lock().connection.is_some()
     }
