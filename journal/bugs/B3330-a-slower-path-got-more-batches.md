@@ -6,7 +6,7 @@ Reading the tick, after [the run at full size](../full-size.md) had shown its pa
 
 ## How it showed
 
-In the simulator, a host at its peak made 139 syncs a second with its mirrors near, and 448 with them 140 ms away. Its packets to them rose from 494 to 656.
+In the simulator, a host at its peak made 153 syncs a second with its mirrors near, and 343 with them 140 ms away. Its packets to them rose from 502 to 685. On real processes, bare commits took six times the segments of riders.
 
 ## Cause
 
@@ -14,8 +14,8 @@ One bare commit sent the open batch at once, so a host could send one at every t
 
 ## Fix
 
-Batches are spaced by the holders' answers, and a bare commit's is at least an eighth of a round trip after the last. [The design](../fewer-batches.md) has the figures.
+Batches are spaced by the holders' answers, and a busy host's hurried ones are at least an eighth of a round trip apart. [The design](../fewer-batches.md) has the figures.
 
 ## Test
 
-`a_slower_path_takes_fewer_messages_and_syncs` and `bare_commits_get_a_batch_for_each_eighth_of_a_round_trip` in the simulator, and `slower_holders_get_fewer_batches_unless_those_are_full`.
+`a_slower_path_takes_fewer_messages_and_syncs` in the simulator fails without it. The tick's `slower_holders_get_fewer_batches_unless_those_are_full` and `only_a_busy_hosts_second_hurry_waits_and_not_if_a_connection_does` cover quick holders, which the simulator lacks.

@@ -215,7 +215,7 @@ fn riders_share_their_messages_and_syncs() {
     assert!(spell.messages <= 550 && spell.syncs <= 200 && spell.wait(1.0) <= CALM_WAIT, "{spell}");
 }
 
-/// B3330. A lone replica takes no cargo.
+/// A lone replica takes no cargo.
 #[test]
 fn bare_commits_get_a_batch_for_each_eighth_of_a_round_trip() {
     let spell = Cell::idle(1, 1).load().cost();
