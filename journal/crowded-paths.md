@@ -22,6 +22,7 @@ Writes were calm again 5 s after the path was mended. Silences of 0.6, 1.4 and 3
 
 - **Writes that have been taken can wait for 10 s,** and a Redis client gets `UNKNOWN` after 4. A second of load is let in before a convoy shows, and the path may need ten for it. A window of bytes for each link would bound that.
 - **The last row still fences.** It was not traced. Such a path is probably silent for seconds from its start, which is how a partition looks.
+- **Uploads are in no convoy** (B3410). Each piece goes to whichever mirror has room first, so two equal mirrors take turns, and both fall behind. The writer should wait for a mirror that has no gap. That is not built.
 - The slower of two mirrors may be compared afresh if its own line is over 15 s long.
 
 ## The options
