@@ -46,9 +46,9 @@ impl Rise {
         self.steps >= if was_narrow { NARROW_STEPS / 2 } else { NARROW_STEPS }
     }
 
-    /// Whether answers that are late now are probably only waiting for a processor.
+    /// Whether answers that are late now are probably only waiting for a processor. After a pause, the answer with the longest
+    /// queue is not the last to come.
     pub fn suggests_pause(&self, now: Instant) -> bool {
-        let is_climbing = self.is_at_peak && self.steps > 1;
-        self.paused.is_some_and(|at| now - at < PAUSE_COUNTS) && !is_climbing && !self.shows_narrow(true)
+        self.paused.is_some_and(|at| now - at < PAUSE_COUNTS) && !self.is_at_peak && !self.shows_narrow(true)
     }
 }
