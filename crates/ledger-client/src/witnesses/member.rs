@@ -4,6 +4,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use tokio::time::Instant;
 
+use super::losses::STALL_COUNTS;
 use crate::{
     Claims,
     budget::{Budget, PACKET_BYTES, Sent},
@@ -60,7 +61,7 @@ pub(super) struct Member {
     /// Its answers have been overdue while another member's were not.
     pub has_lagged: bool,
     /// When one of those last came as if it had waited for a lost packet.
-    pub stalled: Option<Instant>,
+    stalled: Option<Instant>,
     /// Until then, questions have cargo that would flood its link.
     spared_until: Instant,
     pub budget: Budget,
@@ -135,6 +136,10 @@ impl Member {
     /// Whether its answer would come in place of one that is lost.
     pub fn can_stand_in(&self, now: Instant) -> bool {
         self.is_prompt() && !(self.budget.is_narrow() && self.is_spared(now))
+    }
+
+    pub fn has_stalled_lately(&self, now: Instant) -> bool {
+        self.stalled.is_some_and(|at| now - at < STALL_COUNTS)
     }
 
     pub fn is_late(&self, now: Instant) -> bool {

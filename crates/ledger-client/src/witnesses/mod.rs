@@ -23,7 +23,7 @@ use keelbox_wire::RoundTrip;
 use tokio::time::Instant;
 
 use self::{
-    losses::{Loss, Losses, STALL_COUNTS},
+    losses::{Loss, Losses},
     member::{Member, Text},
 };
 use crate::{
@@ -336,11 +336,13 @@ impl<Call: Copy> Witnesses<Call> {
 
     pub fn answered(&mut self, member: usize, answer: Testified, now: Instant) {
         let Some(link) = &mut self.links[member] else { return };
+        let had_narrowed = link.budget.has_window();
         let (has_stalled, lost) = link.hear(&answer, now);
         let has_narrowed = link.budget.has_window();
+        // The stalls that have cut its window may have passed for pauses.
+        let has_stalled = has_stalled || has_narrowed && !had_narrowed && link.has_stalled_lately(now);
         // While a majority is steady, it stands in for a member that is paused or loses packets.
-        let is_steady =
-            |link: &Member| link.can_stand_in(now) && link.stalled.is_none_or(|at| now - at >= STALL_COUNTS);
+        let is_steady = |link: &Member| link.can_stand_in(now) && !link.has_stalled_lately(now);
         if has_stalled && !self.are_most(is_steady) {
             self.losses.suspect(has_narrowed, now);
         }
