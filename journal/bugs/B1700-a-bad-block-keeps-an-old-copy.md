@@ -23,7 +23,7 @@ It also stays if the bad block is in an older segment, and the host lacks the fe
 
 ## Test
 
-`pytest tests/clients -k B1700`.
+`pytest tests/clients -k B1700`. Its case with a longer file is expected to fail.
 
 ## Cost
 

@@ -9,8 +9,15 @@ from test_ledger_unread import empty_the_log, start_with_a_bad_block
 from waiting import eventually, within
 
 
-@pytest.mark.parametrize("has_a_bad_block", [False, pytest.param(True, marks=pytest.mark.bug("B1700"))])
-def test_a_replaced_mirrors_copy_goes(labs: Labs, has_a_bad_block: bool) -> None:
+@pytest.mark.parametrize(
+    ("has_a_bad_block", "tail"),
+    [
+        (False, 0),
+        pytest.param(True, 0, marks=pytest.mark.bug("B1700")),
+        pytest.param(True, 100, marks=pytest.mark.bug("B1700", open="the copy stays")),
+    ],
+)
+def test_a_replaced_mirrors_copy_goes(labs: Labs, has_a_bad_block: bool, tail: int) -> None:
     lab = labs.start(hosts=4, tenants=1)
     tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))
 
@@ -26,6 +33,8 @@ def test_a_replaced_mirrors_copy_goes(labs: Labs, has_a_bad_block: bool) -> None
     folder = lab.region(mirror, tenant)
     assert any(folder.glob("*.seg"))
     if has_a_bad_block:
+        with next(folder.glob("*.seg")).open("ab") as segment:
+            segment.write(b"x" * tail)
         start_with_a_bad_block(lab, mirror, tenant)
     else:
         lab.start(mirror)
