@@ -312,6 +312,14 @@ fn late_processors_stop_no_riding_and_are_soon_told_from_loss() {
 }
 
 #[test]
+fn most_commits_ride_though_pauses_follow_one_another() {
+    let mut stage = Stage::set(2);
+    stage.steal.share = 0.3;
+    let spell = stage.run(CLEAN, 15_000);
+    assert!(spell.rode > 0.6, "{spell}");
+}
+
+#[test]
 fn a_path_whose_stalls_were_pauses_is_still_found_lossy() {
     let mut stage = Stage::set(15);
     stage.steal.share = 0.1;

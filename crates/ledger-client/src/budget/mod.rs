@@ -179,7 +179,7 @@ impl Budget {
         queued.least = queued.least.min(answer.least);
         queued.most_carried = queued.most_carried.max(answer.most_carried);
         queued.most_load = queued.most_load.max(answer.most_load);
-        self.rise.note_late(answer.least, round);
+        self.rise.note_late(answer.least, round, now);
         let may_be_slow_start = self.window.is_none() && answer.least <= round * FULL_ROUNDS;
         if now - queued.since >= round * if may_be_slow_start { FIRST_ROUNDS } else { 1 } {
             let Queued { least, most_carried, most_load, .. } = mem::replace(queued, answer);
