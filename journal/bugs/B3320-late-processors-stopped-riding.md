@@ -1,6 +1,6 @@
 # B3320: late processors stop riding, and open links, on a path that loses nothing
 
-**Fixed.**
+**Fixed,** but for machines that lose about a third of their time or more.
 
 ## Found by
 
@@ -26,8 +26,8 @@ A queue stands only if it has risen step by step. A link that often pauses may b
 
 ## Test
 
-`late_processors_stop_no_riding_and_are_soon_told_from_loss` in the simulator's `narrow_paths.rs`, and the tests in `witnesses/losses.rs`. The fourth cause has none, since the simulator pauses a process only between its steps.
+`late_processors_stop_no_riding_and_are_soon_told_from_loss` and `most_commits_ride_though_pauses_follow_one_another` in the simulator's `narrow_paths.rs`, and the tests in `witnesses/losses.rs`. The fourth cause has none, since the simulator pauses a process only between its steps.
 
 ## Cost
 
-Loss that begins while pauses are being ignored has a worse first second: a p99 of 80 to 171 ms at 1% in the simulator, against 45 for a host that was spreading already.
+Loss that begins while pauses are being ignored is met only once a link narrows. In the simulator, the first second at 1% had a p99 of 80 to 171 ms, against 45 for a host that was spreading already. The first 4 s at 0.1% had 81 and 106, against about 41.
