@@ -213,3 +213,30 @@ After that reading, the copies of large hashes got their old workload back, and 
 One more changed after that. `tenants_that_an_old_disk_lacks_are_refused_when_asked_for_and_reported_when_not` demanded that some tenants were still unfound just after the first refusal, and that all were found within 40 s.
 A host now links to every group at its start, and each says whether it has tenants there. So all five were found in 13 ms, in a race with that refusal. The test now demands all within 1 s.
 A second reader found the old assertion wrong, and two checks lost with it: that a request finds a tenant which no sweep has, and that the timed sweep finds one.
+
+## The second round of fixes for 0.10.0
+
+A model that wrote none of these changes read every test that differs from `f8491c9e`. No test was deleted, and no seed was dropped.
+
+| Test | Change | Second reader |
+|---|---|---|
+| A group of three serves soon after a survivor's return | Within 4 s, where it had 1 s | **Looser, and required** by [the wait for hosts](the-wait-for-hosts.md). It keeps 1 s beyond that wait |
+| Only a power cut with a dead host costs the wait | It no longer demands an answer within 1 s if every host lives | **Looser, and required:** that answer was B3290. The wait's bounds and the restarts in turn stay, and a new group must not wait |
+| Pops that wait | 24 seeds and 25 checked pops a seed, where it had 12 and 50 | As strict in all: the same seeds are among them, and the least total is the same. **Each storm is thinner,** by a quarter of its pops. Every other storm that cuts the ledger's power loses those 3 s too, and got no more seeds |
+| The witnesses' storm, and two of their tests | They sleep through the wait after a power cut | Same assertions. The storm would otherwise strike a group that has witnessed nothing. So it never strikes during the wait, which is left to the simulator |
+| A reinstatement has the writes whose commits it has kept (B3043) | Its helper signs at level 10 | **Lost, and restored.** The test that already passed shared that helper, so nothing checked an older fence. It now runs at the first level, at 9 and at 10 |
+| B3043's expected failure | It passes, with more fences. A new one has the remainder | Stricter |
+| The model of noticing | Two more budgets, two more flaws and one more property | Stricter, and the old budgets search what they did. The end of the wait is now the model's own rule, since the product's is only a timer. Not listed |
+| A minority of another history is set aside | `probe.new` is not compared | As strict. It is the disk probe's scratch file |
+| Two deletions that an archive has not noted (B3222, B3293) | The sign-up must be refused until a round, where it had to succeed | As strict on the leak, and they were expected failures. B3293's no longer asks for the note before that round |
+| A replica that has moved to a zone (B3143) | It is restarted from its new unit | It was an expected failure that nothing could pass. It now demands the cause, and not just a refusal |
+| A deletion waits for an archive that never called its owner (B1952) | It waits until the host has saved the archive's id | **Narrower than the expected failure that it was.** A loss of the ledger before that save has no test |
+| B1505, B1700, B3141, B3290 to B3292, B3302 and B3304 | Expected failures that now pass | As strict or stricter. Each keeps its old case |
+| Sign-ups in six tests of archives, and B452's recovery | They give `--force`, or make a round first | Same assertions. Required, since a name now waits for the archives |
+| A recovery while the group that knows is down (B1951) | Its spare name is freed before there is an archive | Same assertions. Required by the same rule |
+| The order of an S3 call's attempts | An equal number with an earlier date now fits | The old assertion was B3402 |
+| A lifetime whose source could commit nothing (B895) | At most 0.5 s late, where it had 8.5, and for a backup too | Stricter |
+| A write that is larger than the free space | It demands the disk's refusal | Stricter |
+| Three unit tests of ticks | They answer their batches | Same assertions. Required, since unanswered ones are now spaced, which has tests of its own |
+| Links through proxies, in the tests of health | The ledger must answer before it is cut | Same assertions. Required by the wait |
+| The stage of narrow paths, the trunks' pair, the heads' golden file and the fuzzer of volumes | New counts, faults and helpers | As strict. Not listed |

@@ -304,17 +304,17 @@ fn a_departure_is_marked_in_its_own_fence_and_counts_as_writes() {
     assert!(!Lineage::of(&plain).covers(&Lineage::of(&first)));
 }
 
-fn with_a_tail_kept(old: &Head) -> Head {
+fn with_a_tail_kept(old: &Head, level: Level) -> Head {
     let terms = Terms { version: Some((version(3), true)), ..Terms::of(old) };
     let fence = Head::reinstate_as(terms, Some(old), &Lineage::of(old), (Era(1), 7), [11; 16], &key());
-    then(old.clone(), fence.at_level(Level::TEN, &key()))
+    then(old.clone(), fence.at_level(level, &key()))
 }
 
 /// B3043
 #[test]
 fn kept_commits_are_proved_after_later_writes_and_other_fences() {
     let (old, segment) = (grown(&created(), "a"), SegmentId { generation: 7, random: [7; 16] });
-    let kept = with_a_tail_kept(&old);
+    let kept = with_a_tail_kept(&old, Level::TEN);
     let written = then(kept.clone(), kept.anchor(Version { segment, ..version(4) }, &key()));
     let booted = grown(&written, "121212");
     let again = then(booted.clone(), reinstated(&booted, &booted, 2, 99));
@@ -341,11 +341,16 @@ fn kept_commits_that_went_on_in_a_new_segment_are_proved() {
 #[test]
 fn a_reinstatement_has_the_writes_of_the_later_anchors_whose_commits_it_has_kept() {
     let old = grown(&created(), "a");
-    let kept = Lineage::of(&grown(&with_a_tail_kept(&old), "1aa"));
-    let covers = |head: &Head| kept.covers(&Lineage::of(head));
-    assert_eq!(["a", "aa", "aa2", "aaa"].map(|steps| covers(&grown(&old, steps))), [true, true, true, false]);
-    let segment = SegmentId { generation: 1, random: [6; 16] };
-    assert!(!covers(&then(old.clone(), old.anchor(Version { segment, ..version(2) }, &key()))));
+    for level in [Level::FIRST, Level::NINE, Level::TEN] {
+        let kept = Lineage::of(&grown(&with_a_tail_kept(&old, level), "1aa"));
+        let covers = |head: &Head| kept.covers(&Lineage::of(head));
+        assert_eq!(
+            ["a", "aa", "aa2", "aaa"].map(|steps| covers(&grown(&old, steps))),
+            [true, true, true, false]
+        );
+        let segment = SegmentId { generation: 1, random: [6; 16] };
+        assert!(!covers(&then(old.clone(), old.anchor(Version { segment, ..version(2) }, &key()))));
+    }
 }
 
 /// A creation with an origin, a change with two credentials and a suspension, and a boot that nobody ordered.
