@@ -114,7 +114,7 @@ paths:
     delete:
       operationId: deleteTenant
       summary: Delete a tenant, and its data from every host
-      description: If another tenant has had the name, a deletion without `id` gets 409, since it may be a repeat.
+      description: If another tenant has had the name, or the fleet has replaced a lost one, a deletion without `id` gets 409, since it may be a repeat.
       x-role: operator
       requestBody:
         content:

@@ -12,6 +12,7 @@ from api import Reply
 from archives import Archive, registered, tenant_in
 from lab import Lab, Labs
 from test_api import checked, serve
+from test_archive import names, now
 from test_archive_drill import recover_all
 from test_archive_recoveries import lose
 from test_upgrade import HOUR, wall_clock
@@ -181,6 +182,49 @@ def test_a_repeated_deletion_spares_the_names_next_tenant_after_an_outage_of_day
     lab.settle()
     assert earlier in lab.operate("tenant", "delete", name, "--yes").stderr
     assert lab.id_of(name) == later
+
+
+@pytest.mark.bug("B3420")
+@pytest.mark.parametrize("was_recovered", [False, True])
+def test_a_lost_fleets_deleted_tenant_comes_back_only_by_its_id(labs: Labs, was_recovered: bool) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1, tenants=2))
+    name, other = (it.name for it in lab.tenants)
+    lab.insist(lab.tenants[0], "SET", "key", "the first's")
+    archive.once("--every=1day")
+    time.sleep(2)
+    at, first = now(), lab.id_of(name)
+    time.sleep(1)
+    if was_recovered:
+        recover_all(archive := lose(labs, archive))
+        archive.once("--every=1day")
+    last = archive.lab.id_of(name)
+    archive.lab.admin("tenant", "delete", name, "--yes", "--archive", archive.url, "--id", last)
+    archive.lab.admin("tenant", "create", name)
+    ran = (new := lose(labs, archive)).attempt("archive", "recover", "--at", at, f"--out={labs.folder}/out")
+    assert ran.returncode == 0 and f"{name} is left out" in ran.stderr, ran.stderr
+    assert f"--id {last}" in new.failure("tenant", "recover", name, "--as", name)
+    assert names(new.lab) == {other}
+    assert (
+        new.lab.insist(new.recover(name, "back", "--at", at, "--id", first), "GET", "key") == b"the first's"
+    )
+
+
+@pytest.mark.bug("B3421")
+def test_a_repeated_deletion_spares_the_names_next_tenant_after_a_fleets_recovery(labs: Labs) -> None:
+    """One name has passed on before the loss, and the other does so after it."""
+    (archive := Archive.beside(lab := labs.start(hosts=1, tenants=2))).once("--every=1day")
+    before, after = (it.name for it in lab.tenants)
+    give_away(lab, before, "--archive", archive.url)
+    lab.admin("tenant", "delete", after, "--yes", "--archive", archive.url)
+    archive.once("--every=1day")
+    recover_all(new := lose(labs, archive))
+    new.lab.admin("tenant", "create", after)
+    for name in after, before:
+        delete, later = ("tenant", "delete", name, "--yes", "--skip-archive"), new.lab.id_of(name)
+        assert f"The last {name} is {later}" in new.lab.operate(*delete).stderr
+        assert new.lab.id_of(name) == later
+        new.lab.admin(*delete, "--id", later)
+    assert not names(new.lab)
 
 
 @pytest.mark.bug("B3010")

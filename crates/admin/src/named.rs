@@ -93,6 +93,10 @@ impl Admin {
         let (name, id) = (&head.descriptor().name, head.tenant());
         let doubt = match self.earlier_named(name).await?.last() {
             Some(earlier) => Some(had_the_name(*earlier)),
+            // A recovered tenant is no exception: it may have been the name's next one in the lost fleet.
+            None if !self.ledger_id().is_first() => {
+                Some("this fleet has replaced a lost one, and cannot tell who had the name there".into())
+            }
             None => Box::pin(self.lost_namesake(head)).await?,
         };
         let Some(doubt) = doubt else { return Ok(()) };

@@ -369,6 +369,10 @@ pub fn require_current(
     }
 }
 
+pub fn is_deleted(shard: &Shard, name: &TenantName, id: TenantId) -> bool {
+    shard.tenants_named(name).any(|it| it.id == id && it.deleted_at.is_some())
+}
+
 /// It has at least one point.
 pub async fn find(shard: &Shard, location: &Location, name: &TenantName) -> Result<Found> {
     let found = shard.find(name).await?;

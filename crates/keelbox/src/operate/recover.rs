@@ -183,6 +183,14 @@ impl Wanted<'_> {
             same_ledger || !is_lost || !archive.shows_a_reused_ledger(admin, &reported).await?,
             archive::reused_ledger()
         );
+        ensure!(
+            id.is_some() || !is_lost || !archive::is_deleted(&shard, name, point.head.tenant()),
+            Code::Refused.saying(format!(
+                "an archiver found {name} deleted, and this fleet cannot tell who has had the name since. To recover the \
+                 deleted tenant, add --id {}, or `id` in the API",
+                point.head.tenant()
+            ))
+        );
         archive::uphold_revocations(admin, &archive).await?.iter().for_each(|it| warn(format!("{it:#}")));
         if id.is_none() && namesakes.are_several() {
             warn(format!(

@@ -375,14 +375,18 @@ async fn wanted(
         let mut wanted = BTreeMap::<_, Vec<_>>::new();
         let all =
             shards.iter().flatten().flat_map(|shard| shard.tenants().map(move |tenant| (shard, tenant)));
-        let judge = async |(shard, tenant)| (is_later(admin, shard, &tenant, args.at).await, tenant);
+        let judge = async |(shard, tenant)| (is_later(admin, shard, &tenant, args.at).await, shard, tenant);
         let judged: Vec<_> = stream::iter(all).map(judge).buffered(AT_ONCE.1).collect().await;
-        let (later, tenants): (Vec<_>, Vec<_>) = judged.into_iter().partition(|(is_later, _)| *is_later);
-        for (_, tenant) in tenants {
-            let is_wanted = tenant.deleted_at.is_none_or(|deleted| args.at.is_some_and(|at| at < deleted));
+        let (later, tenants): (Vec<_>, Vec<_>) = judged.into_iter().partition(|(is_later, ..)| *is_later);
+        for (_, shard, tenant) in tenants {
+            // Once its last tenant is deleted, a name may have passed to a stranger whom the archive has not met. While that
+            // one lives, an earlier one may be its source, which `find_and_note` checks.
+            let last = shard.namesakes(&tenant.name, None).last();
+            let at = args.at.filter(|_| !last.is_some_and(|id| archive::is_deleted(shard, &tenant.name, id)));
+            let is_wanted = tenant.deleted_at.is_none_or(|deleted| at.is_some_and(|at| at < deleted));
             wanted.entry(tenant.name).or_default().extend(is_wanted.then_some(tenant.id));
         }
-        let later = later.iter().map(|(_, tenant)| &tenant.name).filter(|name| !wanted.contains_key(*name));
+        let later = later.iter().map(|(.., tenant)| &tenant.name).filter(|name| !wanted.contains_key(*name));
         for name in BTreeSet::from_iter(later) {
             eprintln!(
                 "{name} is left out, since it was created after that time. `keelbox tenant recover` brings it back."
@@ -390,7 +394,8 @@ async fn wanted(
         }
         for (name, _) in wanted.extract_if(.., |_, ids| ids.is_empty()) {
             eprintln!(
-                "{name} is left out, since an archiver found it deleted. `keelbox tenant recover` brings it back."
+                "{name} is left out, since an archiver found it deleted. Its name may be a stranger's now. `keelbox archive list \
+                 {name}` shows its id, and `keelbox tenant recover --id` brings it back."
             );
         }
         return Ok(wanted);
