@@ -16,7 +16,7 @@ The list comes from the fences, which name only holders. Nothing records a relay
 
 The command and the runbook say that the host may know any tenant's secrets, and why. No honest list can be shorter for logins, since any host may relay for any tenant.
 
-Every loan passes through `Admin::see_to_key`, which now records the host, the tenant and the key's id in the ledger's first group before it lends. The ledger refuses that for a revoked host, so no loan comes after the listing.
+Every loan but [a restore's to a spare](B3423-a-restores-loan-to-a-spare-was-not-recorded.md) passes through `Admin::see_to_key`, which now records the host, the tenant and the key's id in the ledger's first group before it lends. The ledger refuses that for a revoked host, so no loan comes after the listing.
 `host revoke` lists those tenants and rekeys them, and `tenant rekey --exposed` counts them until they have a new key.
 
 A fence on the source that names the borrower was rejected. It would restart a tenant for each clone of it, and cannot be had from one that is deleted or whose group is down.

@@ -166,3 +166,28 @@ def test_a_deletion_waits_for_an_archive_that_has_never_called_its_owner(labs: L
     assert lab.operate("tenant", "delete", "later", "--yes", "--timeout=5s").returncode, (
         "the archive is passed over"
     )
+
+
+@pytest.mark.parametrize(
+    "is_away",
+    [
+        pytest.param(False, marks=pytest.mark.bug("B3422")),
+        pytest.param(True, marks=pytest.mark.bug("B3422", open="the archive is passed over")),
+    ],
+)
+def test_a_deletion_waits_for_an_archive_once_a_mirror_has_taken_over(labs: Labs, is_away: bool) -> None:
+    lab = labs.start()
+    owner, mirrors = lab.owner(tenant := lab.tenants[0]), lab.others(tenant)
+    lab.insist(tenant, "SET", "key", "archived")
+    away = mirrors if is_away else []
+    lab.stop(*away)
+    Archive.beside(lab).attempt("archive", "run", "--once", "--every=1day", "--timeout=10s")
+    lab.start(*away)
+    assert registered(lab)
+    lab.insist(tenant, "SET", "key", "last")
+    lab.settle()
+    lose_the_ledger(lab)
+    if lab.owner(tenant) == owner:
+        lab.admin("tenant", "move", tenant.name, "--to", mirrors[0])
+    delete = "tenant", "delete", tenant.name, "--yes", "--id", lab.id_of(tenant.name), "--timeout=5s"
+    assert lab.operate(*delete).returncode, "the archive is passed over"

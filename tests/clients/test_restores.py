@@ -205,3 +205,17 @@ def test_the_former_owner_no_longer_refuses_a_tenant_that_is_restored_elsewhere(
         assert status == 0, said
         assert "REFUSED" not in str(lab.ask(former, "GET", "k"))
         assert lab.insist(former, "GET", "k") == tenant.name.encode()
+
+
+@pytest.mark.bug("B3423")
+def test_a_spare_that_fails_to_take_a_restored_copy_is_known_to_have_had_the_key(labs: Labs) -> None:
+    lab = labs.start(hosts=6)
+    lab.insist(tenant := lab.tenants[0], "SET", "k", "private")
+    backup, (on, spare, other) = back_up(lab, tenant), strangers(lab, tenant)
+    token, cell = consent(lab, tenant, backup)[0], sorted(set(lab.hosts) - {on, spare, other})
+    lab.kill(*cell)
+    (lab.disk(spare) / "tenants").mkdir(exist_ok=True)
+    (lab.disk(spare) / "tenants" / tenant.name).touch()
+    status, said = restore(lab, tenant, backup, token, "--on", on, "--without", ",".join(cell))
+    assert status == 0, said
+    assert tenant.name in lab.admin("host", "revoke", spare, "--yes", "--force").split()

@@ -117,7 +117,8 @@ impl Fleet {
                 [Some(&host.place.host), None].into_iter().filter_map(|it| more.get(&it)).flatten().copied();
             let keys = BTreeSet::from_iter(host.named.iter().chain(more));
             let points = Vec::from_iter(keys.into_iter().filter_map(point));
-            if !points.is_empty() {
+            // One that owns no tenant may do so after the ledger has forgotten the archive.
+            if !points.is_empty() || host.cursor.is_some() {
                 // A host that has missed this names those tenants again.
                 let _ = host.call(ArchiveRequest::StoredIn(archive, points), QUESTION).await;
             }

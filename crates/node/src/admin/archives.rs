@@ -29,7 +29,7 @@ pub(super) fn start(env: Arc<Env>, disk: PathBuf) -> Archives {
     archives
 }
 
-/// An archiver calls only the owners that it finds. So a host that knows of no archive reads the register when it gets a tenant.
+/// An archiver tells only the hosts that it finds. So a host that knows of no archive reads the register when it gets a tenant.
 async fn follow_register(env: Arc<Env>, archives: Archives) {
     let (mut changes, mut boots) = (archives.subscribe(), env.booted.subscribe());
     loop {

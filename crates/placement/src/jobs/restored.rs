@@ -3,8 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use keelbox_chain::{Descriptor, Head, HostName, Version};
+use keelbox_machine::level::Level;
 use keelbox_region::{Extent, Folder};
 use keelbox_seal::Boxes;
+use tokio::time::timeout;
 
 use crate::choose::{replace_mirror, succeed};
 use crate::{
@@ -70,6 +72,13 @@ impl Placer {
         needs: Vec<Extent>,
     ) -> Result<(), String> {
         if Boxes::of(head.descriptor()).is_some_and(|boxes| !boxes.has_box_for(to)) {
+            if self.env.machine.levels.allow(Level::TEN) {
+                let noted =
+                    timeout(BORROW_DEADLINE, self.env.ledger.note_loan(to.clone(), head.into())).await;
+                if !matches!(noted, Ok(Ok(true))) {
+                    return Err("the ledger did not record the loan of the tenant's key".into());
+                }
+            }
             let lent = self.env.lend(head, to).await.map_err(|error| error.to_string())?;
             let answer = self.call(to, None, Request::Borrow(head.clone(), lent), BORROW_DEADLINE).await;
             if !matches!(answer, Some(Response::Verified(Ok(())))) {

@@ -122,7 +122,8 @@ impl Connection<'_> {
     fn refusal(&self, op: &Op, forged: &mut impl Iterator<Item = bool>) -> Option<Answer> {
         let is_first_group = self.incarnation.group.number == FIRST_GROUP;
         let allowed = match (self.peer.role, op) {
-            (role, Op::Write(Write::Enrol(_) | Write::NoteLoan(..))) => role.may(Power::Operate),
+            (role, Op::Write(Write::Enrol(_))) => role.may(Power::Operate),
+            (role, Op::Write(Write::NoteLoan(..))) => role == Role::Enclave || role.may(Power::Operate),
             (_, Op::Write(write)) if write.is_leaders_own() => false,
             (_, Op::Write(Write::RevokeUnsigned(_))) => false,
             (Role::Enclave | Role::Administrator, Op::Write(Write::Revoke(order, _))) => {
