@@ -22,4 +22,4 @@ Beside other volumes, a write of over 8 MiB [claims its room](../room-that-was-g
 
 ## Cost
 
-Such a write waits for one question to the owner, behind its volume's earlier changes. It does not ask while the volume has 4 GiB of room, so three writes of nearly 2 GiB at once can still overdraw the quota. So can one within a second of another volume's opening.
+Such a write waits for one question to the owner, behind its volume's earlier changes. It does not ask while the volume has 4 GiB of room, so three writes of nearly 2 GiB at once can still overdraw the quota. So can one that began before its run had heard of another volume, for as long as it is under way ([B3430](B3430-a-lone-runs-large-write-claims-no-room.md)).

@@ -23,7 +23,7 @@ Once that is 3 s, it is read on, so that its answer comes in time. The rule is t
 
 ## Cost
 
-A request that needs over 4 s on its way to the owner now fails on a path of under about 30 Mbit/s, even for a client with no time-out. It trusts that the sockets hold no more than 10 MiB, which a proxy or a tuned kernel can exceed.
+A request that needs over 4 s on its way to the owner now fails on a path of under about 40 Mbit/s for each such request ([B3411](B3411-long-writes-through-connect-get-unknown.md)), even for a client with no time-out. It trusts that the sockets hold no more than 10 MiB, which a proxy or a tuned kernel can exceed.
 
 ## What was rejected
 

@@ -632,3 +632,24 @@ print(next((number for number in range(500) if not fits(save, number)), 500))
     runner.output(python(AT_THE_QUOTA + "fill_up()"))
     set_quota(runner, "1MiB")
     assert int(runner.output(python(AT_THE_QUOTA + source))) < 100
+
+
+@pytest.mark.bug("B3430", open="a volume was lost")
+def test_a_later_run_does_not_get_the_room_of_a_lone_runs_large_write(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    [tenant], slow = lab.tenants, proxied(lab, up=MIB // 2)
+    set_quota(slow, "260MiB")
+    source = "file = os.open('f', os.O_CREAT | os.O_WRONLY); print(fits(os.write, file, bytes(240 << 20)))"
+    command, before = python(AT_THE_QUOTA + source), lab.held(tenant.host, tenant)
+    with slow.start(command, "--volume=first") as first:
+        eventually("its write is under way", lambda: lab.held(tenant.host, tenant) > before + MIB // 2)
+        slow.proxies[0].up = MIB // 10
+        with direct(lab).start(command, "--volume=second") as second:
+            # It may rightly wait for the first.
+            within(30, lambda: second.poll() is not None)
+            slow.proxies[0].up = None
+            outputs, errors = zip(
+                *(run.communicate(timeout=PATIENCE) for run in (first, second)), strict=True
+            )
+    assert not any(b"quota is used up" in it for it in errors), "a volume was lost"
+    assert (first.returncode, second.returncode, outputs) == (0, 0, (b"True\n", b"False\n")), errors
