@@ -61,6 +61,20 @@ The bug that the test is for added about 230 MiB at 480,000 fields. Two thirds o
 Taking the repeats in turn would end it, but then no two copies need be in memory at once.
 A later profile, at a load of 105, had 8.8 s of processor time in five tries, and no function above 9%. Slowing the fleet's clocks would end the race too, but is a longer limit by another name, and was not built. **The race stands.**
 
+## A reader that raced the minute
+
+`test_a_tenants_own_full_sockets_close_no_pipeline_with_a_write` met a closed connection twice, at loads of 140 and 220. It fills 1,200 sockets, and then read one to its end before it began the next.
+A client that takes nothing for a minute is closed, so the last had to be reached within 55 s. That reading needs 9 s of a core. The first suspect was that round's change to the sockets' acknowledgements.
+
+| Order | Program | Reading took | Outcome |
+|---|---|---|---|
+| One after another, at a load of 170 | Before that round | 58 s | Passed |
+| | With it | 55 s | Passed |
+| One after another, paced to take 66 s | With it | 58 s | Closed, at the 1,032nd |
+| In turns, paced to take 91 s | With it | 91 s | Passed |
+
+So the test was wrong. Its clients now take one reply each in turn. The requests, the 5 s in which nobody reads and the demand for every reply are as they were, and all the sockets stay full for longer. It was not run against the old bug.
+
 ## Tests that fail on a starved machine
 
 `test_a_write_that_is_larger_than_the_free_space_is_refused_and_harms_nothing` got `UNKNOWN` after 4 s for its 60 MiB, where it demands `TRYAGAIN`. It ran beside the Rust tests, the models and other builds, while the load was between 110 and 330.
@@ -87,6 +101,7 @@ These are rounds of 13 s, at a load of 170 to 195.
 | The flood, and wrong logins | 3.3, 2.4, 3.5 s | 3.2, 2.4, 3.5 s | 9, 10, 7 s | 36, 35, 41 s |
 
 A write waits for one `KEYS`, with the logins or without. So the test fails when a starved `KEYS` takes 4 s. It is unchanged, since a shorter `KEYS` makes it less likely that a login is handed the lock amid the flood. It runs among the floods, which have four cores each.
+It failed so again in a whole run at a load of 140, with a gap of 6.6 s. The scan had not become dearer: it took 0.34 s of a core in a release build, against 0.43 s before that round's changes, and 0.61 s in the tests' build.
 
 **The load average says little here.** With `sched_autogroup_enabled`, Linux shares the cores among sessions first. A whole run of the tests then gets as much as one build, and its tests starve one another. One test in a session of its own was hardly slowed at a load of 300.
 

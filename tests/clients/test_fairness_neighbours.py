@@ -375,9 +375,10 @@ def test_a_tenants_own_full_sockets_close_no_pipeline_with_a_write(labs: Labs) -
     for client in clients:
         client.send(encode("INCR", "n") + encode("GET", "v") * 150)
     time.sleep(5)
-    for client in clients:
+    # They read in turns, since one that reads nothing for a minute is rightly closed.
+    for _ in range(151):
         # Any reply will do, but no close.
-        assert len([client.value() for _ in range(151)]) == 151
+        assert len([client.value() for client in clients]) == 1200
 
 
 @pytest.mark.bug("B90")
