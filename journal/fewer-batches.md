@@ -17,7 +17,9 @@ The simulator has one cell with 1,200 writes a second on each host, and the ledg
 
 The second row is the spacing's gain by itself. The third gains nothing, since the tick already followed such holders.
 
-The eighth of a round trip counts only where holders are quicker than that. These are real processes on loopback, with their data in memory and one ledger replica, so that nothing rides. Each is one run of 8 s, on eight cores of a busy machine.
+## An eighth of a round trip between hurried batches: built, and taken out
+
+[The patch](fewer-batches-an-eighth.patch) also keeps a busy host's hurried batches an eighth of a round trip apart, and its bare ticks a sixteenth. That counts only where holders are quicker. These are real processes on loopback, with their data in memory and one ledger replica, so that nothing rides. Each is one run of 8 s, on eight cores of a busy machine.
 **The new build was a debug one, so its waits are overstated by an unknown part.**
 
 | Build | Segments between hosts, with data + bare, for a host and second | p50 / p99, ms |
@@ -27,7 +29,10 @@ The eighth of a round trip counts only where holders are quicker than that. Thes
 
 So where nothing rides and disks are quick, a write waits up to 3 ms more, for a third of the packets. Riders cost 479 + 103 segments and 2.9 MB before the change. With packets of 1,500 bytes, those bytes set the count.
 
-Large values, S3 and volumes were not timed. A batch of 64 KiB is never spaced, and nor is a hurry that comes alone.
+On a quiet machine, with release builds in turn, tenants of one copy at the peak then had a p50 of 34.8 to 35.4 ms for 32.8 to 33.5, and a p99 of 38.0 to 39.0 for 34.4 to 35.4. Most commits are bare at 1% loss too.
+The fleet's holders take longer than an eighth anyway, so it cost time where machines are good and saved nothing where they are poor. Only the spacing was kept.
+
+A batch of 64 KiB is never spaced, and nor is a hurry that comes alone.
 
 ## The quickest two
 
@@ -68,6 +73,6 @@ That is far under the aim of 500 segments, and the heartbeats are what failover 
 
 ## Wrong guesses
 
-- **That every hurried batch could wait for its eighth.** A nearly idle host's slowest write then took 45 ms, over its test's limit. Now only a busy host's second hurry in a row waits.
+- **That every hurried batch could wait for its eighth.** A nearly idle host's slowest write then took 45 ms, over its test's limit. In the patch, only a busy host's second hurry in a row waits.
 - **That three fifths had caused that.** It failed the same way with two.
 - **That values of 17 KiB would show what bare commits cost.** With 30% of them the simulator counted about 1,900 messages before and after. Their bytes and checkpoints probably hid the batches, which was not traced.

@@ -14,8 +14,8 @@ One bare commit sent the open batch at once, so a host could send one at every t
 
 ## Fix
 
-Batches are spaced by the holders' answers, and a busy host's hurried ones are at least an eighth of a round trip apart. [The design](../fewer-batches.md) has the figures.
+Batches are spaced by the holders' answers. [The design](../fewer-batches.md) has the figures.
 
 ## Test
 
-`a_slower_path_takes_fewer_messages_and_syncs` in the simulator fails without it. The tick's `slower_holders_get_fewer_batches_unless_those_are_full` and `only_a_busy_hosts_second_hurry_waits_and_not_if_a_connection_does` cover quick holders, which the simulator lacks.
+`a_slower_path_takes_fewer_messages_and_syncs` in the simulator fails without it. The tick's `slower_holders_get_fewer_batches_unless_those_are_full` and `a_hurried_batch_waits_for_nothing_once_the_last_is_answered` cover quick holders, which the simulator lacks.

@@ -217,7 +217,7 @@ fn riders_share_their_messages_and_syncs() {
 
 /// A lone replica takes no cargo.
 #[test]
-fn bare_commits_get_a_batch_for_each_eighth_of_a_round_trip() {
+fn bare_commits_get_batches_at_their_holders_pace() {
     let spell = Cell::idle(1, 1).load().cost();
     assert!(spell.messages <= 1100 && spell.wait(1.0) <= CALM_WAIT + 10, "{spell}");
 }

@@ -33,10 +33,8 @@ const LONGEST_UNDER_WAY: Duration = Duration::from_millis(200);
 const FULL_BATCH_BYTES: u64 = 64 << 10;
 /// The time to become durable is a mean over about this many batches.
 const SMOOTHING: u32 = 16;
-/// However idle the witnesses are, ticks are this share of a round trip apart.
+/// However idle the witnesses are, riders' ticks are this share of a round trip apart.
 const TICKS_PER_TRIP: u32 = 16;
-/// However quick the holders are, batches that only anchors wait for are this share of a round trip apart.
-const BATCHES_PER_TRIP: u32 = 8;
 /// Unhurried holders are to be done within this share of a round trip. The rest is for their disks to stall in.
 const HOLDERS_SHARE_OF_TRIP: f32 = 0.4;
 /// A batch lingers for this share of its slack, in which the other hosts' batches come back.
@@ -66,15 +64,6 @@ struct Undurable {
     is_awaited: bool,
 }
 
-/// Who waits for a batch alone, and not for the ledger too.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Haste {
-    #[default]
-    Nobody,
-    Anchor,
-    Connection,
-}
-
 #[derive(Default)]
 pub struct Tick {
     ticked: Option<Instant>,
@@ -95,7 +84,8 @@ pub struct Tick {
     open: Batch,
     commits: usize,
     open_bytes: u64,
-    haste: Haste,
+    /// An anchor or a connection waits for the open batch.
+    is_hurried: bool,
     batch_sent: Option<Instant>,
     /// That batch was hurried, on a busy host. A hurry that comes alone costs little, and is not made to wait.
     is_hurry_common: bool,
@@ -127,8 +117,7 @@ impl Tick {
 
     pub fn period(&self) -> Duration {
         let waits_for_holders = !self.is_riding || self.slack().is_zero();
-        let least = self.gap.max(self.trip / TICKS_PER_TRIP);
-        if waits_for_holders { least.max(self.to_durable) } else { least }
+        self.gap.max(if waits_for_holders { self.to_durable } else { self.trip / TICKS_PER_TRIP })
     }
 
     /// When the next tick may be, if not yet.
@@ -180,29 +169,20 @@ impl Tick {
                 (self.mean_cargo_bytes * (CARGO_SMOOTHING - 1) + cargo_bytes).div_ceil(CARGO_SMOOTHING);
             (self.ticked, self.is_riding) = (Some(began), has_riders);
             self.has_news |= has_riders;
-            self.haste = self.haste.max(if has_bare { Haste::Anchor } else { Haste::Nobody });
+            self.is_hurried |= has_bare;
         }
         has_riders || has_bare
     }
 
-    /// A connection is held up until `batch` is durable.
+    /// Somebody waits for `batch` alone, and not for the ledger too.
     pub fn hurry(&mut self, batch: Batch) {
-        if batch == self.open {
-            self.haste = Haste::Connection;
-        }
+        self.is_hurried |= batch == self.open;
     }
 
     /// When the open batch must go, unless it is empty.
     pub fn batch_due(&self, now: Instant) -> Option<Instant> {
-        let interval = match self.haste {
-            Haste::Nobody => self.slack(),
-            Haste::Anchor if self.is_hurry_common && self.open_bytes < FULL_BATCH_BYTES => {
-                self.slack().min(self.trip / BATCHES_PER_TRIP)
-            }
-            Haste::Anchor | Haste::Connection => Duration::ZERO,
-        };
-        let due = self.batch_sent.map(|sent| sent + interval).max(self.spaced_until());
-        (self.commits > 0).then(|| due.unwrap_or(now))
+        let unhurried = self.batch_sent.filter(|_| !self.is_hurried).map(|sent| sent + self.slack());
+        (self.commits > 0).then(|| unhurried.max(self.spaced_until()).unwrap_or(now))
     }
 
     /// While batches are unanswered, the next is due when the last should be durable, or after half the time that they span.
@@ -232,11 +212,11 @@ impl Tick {
             return None;
         }
         let is_busy = self.batch_sent.is_some_and(|sent| now - sent < 2 * self.slack());
-        self.is_hurry_common = is_busy && self.haste != Haste::Nobody;
-        let may_linger = (is_busy || is_lingering) && self.haste == Haste::Nobody;
+        self.is_hurry_common = is_busy && self.is_hurried;
+        let may_linger = (is_busy || is_lingering) && !self.is_hurried;
         let linger = if may_linger { self.slack().mul_f32(LINGERING_SHARE_OF_SLACK) } else { Duration::ZERO };
         let (missing, is_awaited) =
-            (self.commits / 2 + 1, mem::take(&mut self.haste) != Haste::Nobody && !self.is_riding);
+            (self.commits / 2 + 1, mem::take(&mut self.is_hurried) && !self.is_riding);
         self.undurable.push_back(Undurable { batch: self.open, sent: now, missing, is_awaited });
         (self.open, self.batch_sent) = (Batch(self.open.0 + 1), Some(now));
         (self.commits, self.open_bytes) = (0, 0);
@@ -384,7 +364,7 @@ mod tests {
     fn slower_holders_get_fewer_batches_unless_those_are_full() {
         let batches = [1, 4, 10, 30, 150, 900].map(|millis| hurried_batches(millis * MS, 700));
         assert!(
-            batches[0] == 250 && batches.is_sorted_by(|quicker, slower| quicker >= slower),
+            batches[0] == 500 && batches.is_sorted_by(|quicker, slower| quicker >= slower),
             "{batches:?}"
         );
         assert!(batches[3] <= 125 && batches[4] <= 25 && batches[5] >= 7, "{batches:?}");
@@ -392,17 +372,15 @@ mod tests {
     }
 
     #[test]
-    fn only_a_busy_hosts_second_hurry_waits_and_not_if_a_connection_does() {
+    fn a_hurried_batch_waits_for_nothing_once_the_last_is_answered() {
         let (mut tick, now) = (Tick { trip: 32 * MS, ..Tick::default() }, Instant::now());
-        let waits = [(); 3].map(|()| {
-            tick.add_commit(0);
+        for _ in 0..3 {
+            let batch = tick.add_commit(0);
             tick.end_sealing(now);
-            let wait = tick.batch_due(now).unwrap() - now;
-            tick.hurry(tick.open);
+            assert_eq!((tick.batch_due(now), tick.period()), (Some(now), Duration::ZERO));
             assert!(tick.close_batch(false, now).is_some());
-            wait
-        });
-        assert_eq!(waits, [Duration::ZERO, Duration::ZERO, 4 * MS]);
+            tick.durable(batch, now);
+        }
     }
 
     #[test]
