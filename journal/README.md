@@ -16,6 +16,9 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [crew](crew.md) | One thread runs the write path until the load needs more. Its threads take turns to watch the sockets |
 | [bursts](bursts.md) | A burst is sealed on up to three threads, and threads are woken one at a time. A wrong guess about `SET` |
 | [host-cost](host-cost.md) | A cell's hosts share their syncs, and a busy tenant rides through a burst. Where the rest of a host's time goes |
+| [wake-ups](wake-ups.md) | A request's sleeps, calls, timers and allocations by cause. A quarter of the sleeps were needless, and removing them saved under 1% |
+| [fewer-batches](fewer-batches.md) | The holders' batches are spaced by their answers, two longer waits that lost, and an idle host's counts |
+| [crowded-paths](crowded-paths.md) | Telling a crowded path from dead holders |
 | [riding](riding.md) | Small commits ride to the ledger with their anchors, and holders sync in batches that follow the round trip |
 | [riding-on-72-hosts](riding-on-72-hosts.md) | What riding gains on separate machines, with one group and with two |
 | [the-fleets-tail](the-fleets-tail.md) | What holds the p99 on 72 and 300 hosts, paces that gained nothing, and folds that came all at once |
@@ -28,6 +31,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [links-and-memory](links-and-memory.md) | No huge pages for the whole heap, and no paced congestion control between nodes |
 | [region-syncs](region-syncs.md) | A sync for each region, not `syncfs`. Replaced by the host's log |
 | [narrow-links](narrow-links.md) | Cargo has a budget from what each link delivers, and a full link carries only the newest anchors |
+| [late-processors](late-processors.md) | A queue counts only if it rises in steps, and spreading that finds no loss ends |
 | [ready-links](ready-links.md) | Jitter that passed for a queue, links that are ready before the first loss (a patch), and why the tick stays as it is |
 | [path-to-the-witnesses](path-to-the-witnesses.md) | Several TLS links to each replica and a repeat, so that a lost packet holds up nothing behind it |
 | [links-that-stayed-paced](links-that-stayed-paced.md) | Why spreading over several links cost a clean path 10 ms |
@@ -37,6 +41,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [short-tick](short-tick.md) | A shorter tick for a light load |
 | [arrival-order](arrival-order.md) | A young backlog is served in order of arrival, with a credit for each tenant |
 | [trunk-frames](trunk-frames.md) | A trunk is one stream of frames, with no task for each tunnel |
+| [trunks-at-rest](trunks-at-rest.md) | A relayed request is one message each way, and an idle trunk rests |
 | [guided-builds-and-huge-pages](guided-builds-and-huge-pages.md) | What a guided build and a fixed run of huge pages each gain |
 | [joined-puts](joined-puts.md) | Where mirroring's time goes, and a joining of commits that gained nothing |
 
@@ -243,6 +248,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [where-the-time-goes](where-the-time-goes.md) | The limit, the phases, the machines' shares and the tail on 300 hosts, and what stands in the way |
 | [full-size](full-size.md) | The same table for release 0.9.0, direct and behind a balancer, and what a restart and the loss of a zone cost |
 | [the-fleet-on-0.9.0](the-fleet-on-0.9.0.md) | The same table on the code that followed that release, `connect` on a group, and what stands in the way now |
+| [fleet-packets](fleet-packets.md) | A request's segments by cause, the least that the design needs, and 300 hosts in turn with 0.9.0 |
 | [small-writes-beside-0.8.0](small-writes-beside-0.8.0.md) | Every run of the new write path in turn with 0.8.0 |
 | [the-tail-at-15000](the-tail-at-15000.md) | Why the p99 grew with a run's length, where a host's time goes, and a refill's four failures |
 | [cost-of-0.10.0](cost-of-0.10.0.md) | The peak and `SET`, in turn with 0.9.0 |

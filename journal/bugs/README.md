@@ -417,7 +417,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B892](B892-bills-were-too-high.md) | Bills were too high | fixed |
 | [B893](B893-once-passed-without-refused-tenants.md) | `archive run --once` exited 0 without refused tenants' writes | fixed |
 | [B894](B894-the-archives-lag-is-too-low.md) | The archive's lag was too low after a move | fixed |
-| [B895](B895-recovered-keys-ended-late.md) | Recovered keys ended up to 8 s late | fixed in part; the rest is a limit |
+| [B895](B895-recovered-keys-ended-late.md) | Recovered keys ended up to 8 s late | fixed |
 | [B896](B896-replacing-a-replica-shut-out-its-sibling.md) | Replacing a replica shut out a healthy machine of the same name | fixed |
 | [B897](B897-a-full-ledger-spent-its-reserve-on-fences.md) | A full ledger spent its reserve on fences | fixed |
 | [B898](B898-one-full-replica-deadlocked-its-group.md) | One replica that restarted on a full disk deadlocked its group | fixed |
@@ -651,7 +651,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1666](B1666-a-job-exits-0-though-its-bytes-were-dropped.md) | A job exits 0 though its bytes were dropped | fixed |
 | [B1667](B1667-ctrl-c-does-not-stop-a-script.md) | Ctrl-C does not stop the script that started a run | fixed |
 | [B1680](B1680-a-flipped-bit-missed-the-values.md) | A test's flipped bit missed the values (a fault of the test) | fixed |
-| [B1700](B1700-a-bad-block-keeps-an-old-copy.md) | A bad block keeps a copy that nobody needs | open |
+| [B1700](B1700-a-bad-block-keeps-an-old-copy.md) | A bad block keeps a copy that nobody needs | fixed in part; the rest is a limit |
 | [B1701](B1701-a-lifetime-began-late-on-a-busy-machine.md) | A lifetime began 113 ms late on a busy machine | open |
 | [B1702](B1702-the-django-pages-worker-missed-its-stop.md) | The Django page's worker missed its stop | fixed |
 | [B1800](B1800-a-last-bill-vanished.md) | A last bill vanished when its name was used again | fixed |
@@ -679,7 +679,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1905](B1905-volumes-that-rewrote-together-were-lost.md) | Volumes that rewrote together at the quota were lost | fixed |
 | [B1910](B1910-a-rotation-uncovers-the-secret.md) | A rotation uncovered a secret that was mounted as a single file | fixed |
 | [B1911](B1911-the-secret-is-the-programs-input.md) | The secret was the program's input | fixed |
-| [B1912](B1912-a-jobs-daemon-vouches-for-cut-output.md) | A job that left a daemon got 0 for cut output | fixed in part; the rest is a limit |
+| [B1912](B1912-a-jobs-daemon-vouches-for-cut-output.md) | A job that left a daemon got 0 for cut output | fixed in part; the rest is open |
 | [B1913](B1913-ctrl-c-crashes-a-containers-first-process.md) | Ctrl-C crashed `keelbox` as a container's first process | fixed |
 | [B1914](B1914-a-probe-of-a-port-fails-a-job.md) | A probe of a port failed a job | fixed |
 | [B1920](B1920-a-second-append-removed-a-witnesss-old-files.md) | A second append removed a witness's old files after the first had failed | fixed |
@@ -694,7 +694,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1941](B1941-an-old-authority-issues-for-a-lost-ledger.md) | A backup of `authority.toml` from before a recovery issues files for the lost ledger | fixed |
 | [B1950](B1950-unreported-commits-made-an-old-copy-current.md) | Commits that the ledger never heard of made an old copy current | fixed |
 | [B1951](B1951-hosts-relied-on-a-point-that-the-ledger-lacked.md) | The hosts relied on a point that the ledger had not heard of | fixed |
-| [B1952](B1952-a-forced-ledger-forgot-the-archive.md) | After a ledger was forced, a deletion left its last writes out | fixed in part; the rest is open |
+| [B1952](B1952-a-forced-ledger-forgot-the-archive.md) | After a ledger was forced, a deletion left its last writes out | fixed; see B3422 |
 | [B1953](B1953-an-unheard-hosts-tenant-was-marked-deleted.md) | A tenant whose host was not heard was marked deleted | fixed |
 | [B1960](B1960-unread-heads-passed-for-none.md) | A host that could not read its heads passed for one that had seen nothing | fixed |
 | [B1961](B1961-a-loss-shown-without-a-landmark.md) | A host refused a tenant for a rewind, and the group was not forced | fixed |
@@ -760,7 +760,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B3006](B3006-parallel-bulk-loads-ran-again.md) | Forty bulk loads of redis-py each ran several times | fixed |
 | [B3007](B3007-repeated-deletion-deleted-the-next-customer.md) | A repeated deletion deleted the name's next customer | fixed |
 | [B3008](B3008-clone-copied-the-next-customer.md) | A clone copied the next customer of its source's name | fixed |
-| [B3009](B3009-recovery-gave-a-deleted-customers-data-away.md) | A fleet's recovery gave a deleted customer's data to the name's successor | fixed in part; see B3222 and B3293 |
+| [B3009](B3009-recovery-gave-a-deleted-customers-data-away.md) | A fleet's recovery gave a deleted customer's data to the name's successor | fixed; see B3222 |
 | [B3010](B3010-forget-erased-an-earlier-customer.md) | `archive forget` erased an earlier customer while the ledger was silent | fixed |
 | [B3011](B3011-new-ledger-made-new-keys.md) | `init --new-ledger` made new keys if `authority.toml` was missing | fixed |
 | [B3012](B3012-refused-put-passed-for-stored.md) | The archiver took a refused `PUT` for stored | fixed |
@@ -779,7 +779,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B3025](B3025-an-unread-greeting-cost-a-jobs-bytes.md) | A job exited 0 though an unread greeting had cost its bytes | fixed |
 | [B3026](B3026-a-stopped-job-worked-on.md) | A stopped job gave 75, and its work went on | fixed |
 | [B3027](B3027-fallocate-missed-forgotten-holes.md) | `fallocate` succeeded without its room in a file with over 16 holes | fixed |
-| [B3028](B3028-a-time-went-back-after-a-kill.md) | A file's time went back after a killed `fallocate` | fixed in part |
+| [B3028](B3028-a-time-went-back-after-a-kill.md) | A file's time went back after a killed `fallocate` | fixed |
 | [B3029](B3029-an-old-owner-outran-the-forcing.md) | An old owner was answered before the forcing | fixed |
 | [B3030](B3030-a-host-told-only-the-groups-that-it-attended.md) | A host told only the groups that it attended | fixed |
 | [B3031](B3031-an-empty-host-ended-the-roll-call.md) | An empty host ended the roll call | fixed |
@@ -797,6 +797,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B3043](B3043-reinstate-saw-a-fork-in-commits-that-it-had-kept.md) | `reinstate` saw a fork in commits that it had kept | fixed in part; the rest is open |
 | [B3044](B3044-bills-vanished-with-the-ledger.md) | Bills vanished with the ledger | fixed |
 | [B3050](B3050-stalled-subscribers-stopped-messages.md) | Stalled subscribers stopped a tenant's messages for a minute | fixed |
+| [B3052](B3052-a-congested-network-fed-its-own-storm.md) | A congested network fed its own storm | fixed in part; see B3331 |
 | [B3056](B3056-a-mirror-with-a-slow-disk-passed-its-memory-cap.md) | A mirror with a slow disk passed its memory cap | fixed |
 | [B3057](B3057-two-writers-stopped-every-overwrite.md) | Two volumes that reached the quota together stopped every overwrite | fixed |
 | [B3058](B3058-postgresql-could-not-restart-at-the-quota.md) | PostgreSQL could not start again at the quota | fixed |
@@ -819,28 +820,36 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B3124](B3124-parallel-pipelines-silenced-connect.md) | Parallel pipelines silenced `keelbox connect`, and redis-py wrote twice | fixed |
 | [B3125](B3125-a-bulk-load-got-unknown-at-a-failover.md) | A long pipeline of small writes got thousands of `UNKNOWN` at a failover | fixed |
 | [B3140](B3140-reload-called-a-good-backup-damaged.md) | A reload made a recovery call its good source damaged | fixed |
-| [B3141](B3141-revoke-left-secrets-out.md) | `host revoke` left out tenants whose secrets the host had seen | fixed in part; the rest is open |
+| [B3141](B3141-revoke-left-secrets-out.md) | `host revoke` left out tenants whose secrets the host had seen | fixed; see B3423 |
 | [B3142](B3142-a-long-restore-outlasted-its-loan.md) | A long restore outlasted the loan of its key | fixed |
-| [B3143](B3143-can-stop-zone-left-out-replicas.md) | `can-stop --zone` said yes without judging the zone's replicas | fixed in part; the rest is open |
+| [B3143](B3143-can-stop-zone-left-out-replicas.md) | `can-stop --zone` said yes without judging the zone's replicas | fixed |
 | [B3144](B3144-revoke-did-not-rekey-an-older-tenant.md) | `host revoke` did not rekey a tenant from before the keys for holders | fixed |
 | [B3145](B3145-megabits-were-read-as-megabytes.md) | `--traffic 100Mb/s` set 100 megabytes a second | fixed |
 | [B3200](B3200-a-queued-pop-took-an-element-for-nobody.md) | A blocking pop that had waited for its turn took an element for a client that had left | fixed |
 | [B3220](B3220-whole-rounds-claimed-too-much.md) | `whole_seconds` claimed too much after a large copy | fixed |
 | [B3221](B3221-clone-failed-when-its-host-was-drained.md) | A clone or a recovery failed if the host that it had chosen was drained | fixed |
-| [B3222](B3222-skipped-archive-keeps-a-deleted-tenant-alive.md) | An archive that a deletion has skipped takes its tenant for living | open |
+| [B3222](B3222-skipped-archive-keeps-a-deleted-tenant-alive.md) | An archive that a deletion has skipped takes its tenant for living | fixed in part; the rest is a limit |
 | [B3240](B3240-a-serving-job-passed-undelivered.md) | A job that served a published port exited 0 undelivered | fixed |
 | [B3241](B3241-restart-passed-an-ipv6-listener.md) | `restart` passed a listener that took only IPv6 | fixed |
 | [B3242](B3242-dead-keys-refused-a-volumes-write.md) | Dead keys refused a write to a volume | fixed |
 | [B3260](B3260-a-killed-sandboxs-half-answer-ended-in-order.md) | A killed sandbox's half answer could end in order | fixed |
 | [B3280](B3280-a-held-attempt-passed-for-a-new-call.md) | A held attempt of the JavaScript SDK passed for a new call, and undid a newer write | fixed |
 | [B3281](B3281-a-reload-damaged-heads.md) | A reload left `heads` damaged on a sound disk | fixed |
-| [B3290](B3290-the-wait-misses-a-host-that-joined-since.md) | The wait for hosts misses one that joined after the copy | open |
-| [B3291](B3291-a-reused-name-hides-a-lost-tombstone.md) | After a rewind, a repeated deletion deletes a name's next customer | open |
-| [B3292](B3292-a-host-that-misses-the-leader-is-not-heard.md) | A host that reaches two replicas, but not the leader, is not heard | open |
-| [B3293](B3293-timers-round-leaves-a-deletion-unnoted.md) | A deletion that a timer's round lets through is not noted | open |
-| [B3294](B3294-guard-trusts-a-stale-date-in-an-id.md) | After an outage of a day, a deletion by name is not guarded | open |
+| [B3290](B3290-the-wait-misses-a-host-that-joined-since.md) | The wait for hosts misses one that joined after the copy | fixed, but for a copy from before the ledger's first start |
+| [B3291](B3291-a-reused-name-hides-a-lost-tombstone.md) | After a rewind, a repeated deletion deletes a name's next customer | fixed; see B3421 |
+| [B3292](B3292-a-host-that-misses-the-leader-is-not-heard.md) | A host that reaches two replicas, but not the leader, is not heard | fixed |
+| [B3293](B3293-timers-round-leaves-a-deletion-unnoted.md) | A deletion that a timer's round lets through is not noted | fixed |
+| [B3294](B3294-guard-trusts-a-stale-date-in-an-id.md) | After an outage of a day, a deletion by name is not guarded | fixed |
 | [B3300](B3300-a-slow-consumer-stored-half.md) | After a hang-up, a slow consumer stored half its input | fixed |
 | [B3301](B3301-a-whole-input-was-taken-for-cut.md) | An input that had ended before the signal was taken for cut | fixed |
-| [B3302](B3302-idle-volumes-refuse-a-write-that-fits.md) | Beside idle volumes, one large write is refused though it fits | open |
+| [B3302](B3302-idle-volumes-refuse-a-write-that-fits.md) | Beside idle volumes, one large write is refused though it fits | fixed |
 | [B3303](B3303-lock-files-bought-room.md) | Lock files bought room past the quota | fixed |
-| [B3304](B3304-a-half-close-hides-a-refusal.md) | A half-close hides a refused write to `--records` | open |
+| [B3304](B3304-a-half-close-hides-a-refusal.md) | A half-close hides a refused write to `--records` | fixed |
+| [B3320](B3320-late-processors-stopped-riding.md) | Late processors stop riding, and open links, on a path that loses nothing | fixed, but for machines that lose a third of their time |
+| [B3330](B3330-a-slower-path-got-more-batches.md) | Bare commits and slow holders multiplied the batches | fixed |
+| [B3331](B3331-a-crowded-path-ended-generations.md) | A crowded path between hosts ended generations | fixed, but for heavy loss |
+| [B3370](B3370-two-large-writes-got-the-same-room.md) | Two large writes got the same room, and lost their volumes | fixed |
+| [B3371](B3371-a-large-write-was-charged-twice.md) | Near the quota or a full disk, a large write was charged twice, and never judged | fixed |
+| [B3400](B3400-a-long-write-on-a-slow-path-ran-again.md) | One long write on a slow path to the owner ran several times | fixed |
+| [B3401](B3401-closers-starved-a-long-request.md) | Clients that wrote and closed starved a long request at `keelbox connect` | fixed |
+| [B3402](B3402-a-held-attempt-of-the-crt-client-ran.md) | A held attempt of the aws CLI's CRT client undid a newer write | fixed |
