@@ -848,8 +848,15 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B3320](B3320-late-processors-stopped-riding.md) | Late processors stop riding, and open links, on a path that loses nothing | fixed, but for machines that lose a third of their time |
 | [B3330](B3330-a-slower-path-got-more-batches.md) | Bare commits and slow holders multiplied the batches | fixed |
 | [B3331](B3331-a-crowded-path-ended-generations.md) | A crowded path between hosts ended generations | fixed, but for heavy loss |
-| [B3370](B3370-two-large-writes-got-the-same-room.md) | Two large writes got the same room, and lost their volumes | fixed |
+| [B3370](B3370-two-large-writes-got-the-same-room.md) | Two large writes got the same room, and lost their volumes | fixed in part; see B3430 |
 | [B3371](B3371-a-large-write-was-charged-twice.md) | Near the quota or a full disk, a large write was charged twice, and never judged | fixed |
 | [B3400](B3400-a-long-write-on-a-slow-path-ran-again.md) | One long write on a slow path to the owner ran several times | fixed |
 | [B3401](B3401-closers-starved-a-long-request.md) | Clients that wrote and closed starved a long request at `keelbox connect` | fixed |
 | [B3402](B3402-a-held-attempt-of-the-crt-client-ran.md) | A held attempt of the aws CLI's CRT client undid a newer write | fixed |
+| [B3410](B3410-a-long-upload-outruns-both-mirrors.md) | A long upload outruns both mirrors, fails, and fences its tenant | open |
+| [B3411](B3411-long-writes-through-connect-get-unknown.md) | Long writes through `keelbox connect` get `UNKNOWN` on a healthy fleet | open |
+| [B3420](B3420-recovery-at-a-time-gave-a-deleted-customers-data-away.md) | `archive recover --at` gave a deleted customer's data to the name's next one | fixed |
+| [B3421](B3421-repeated-deletion-after-a-fleets-recovery.md) | After a fleet's recovery, a repeated deletion deleted the name's next customer | fixed |
+| [B3422](B3422-a-mirror-that-took-over-knew-of-no-archive.md) | After a ledger's loss, a mirror that took over knew of no archive | fixed in part; the rest is open |
+| [B3423](B3423-a-restores-loan-to-a-spare-was-not-recorded.md) | A restore's loan to a spare host was not recorded | fixed |
+| [B3430](B3430-a-lone-runs-large-write-claims-no-room.md) | A lone run's large write claims no room, so a later run is given it too | open |
