@@ -6,7 +6,7 @@ Every run used the release build of `fd4e689d`. 300 hosts of two threads and 40,
 Clients left a host that was silent for 1 s. Each row is one run of 25 to 75 s, in the order shown, on one fleet.
 
 **These machines are poor in two ways.** Neighbours stole 1.3 of a host machine's 8 cores on average. And each forwards all its packets through one thread, which on one sampled machine was 62% busy with direct connections and 90% behind the balancer.
-So the relayed rows show a fleet whose network is saturated. They do not say what a real network would give. The counts of segments [include the tunnel's own](fleet-packets.md#a-requests-segments), which are about half.
+So the relayed rows show a fleet whose network is saturated. They do not say what a real network would give. The counts of segments [include the tunnel's own](fleet-packets.md#a-requests-segments), which are half or more.
 
 ## A write's wait, in ms
 
