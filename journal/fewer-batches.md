@@ -29,7 +29,7 @@ The second row is the spacing's gain by itself. The third gains nothing, since t
 
 So where nothing rides and disks are quick, a write waits up to 3 ms more, for a third of the packets. Riders cost 479 + 103 segments and 2.9 MB before the change. With packets of 1,500 bytes, those bytes set the count.
 
-On a quiet machine, with release builds in turn, tenants of one copy at the peak then had a p50 of 34.8 to 35.4 ms for 32.8 to 33.5, and a p99 of 38.0 to 39.0 for 34.4 to 35.4. Most commits are bare at 1% loss too.
+On a quiet machine, with release builds in turn and a form of it in which a lone hurry waited too, tenants of one copy at the peak then had a p50 of 34.8 to 35.4 ms for 32.8 to 33.5, and a p99 of 38.0 to 39.0 for 34.4 to 35.4. Most commits are bare at 1% loss too.
 The fleet's holders take longer than an eighth anyway, so it cost time where machines are good and saved nothing where they are poor. Only the spacing was kept.
 
 A batch of 64 KiB is never spaced, and nor is a hurry that comes alone.

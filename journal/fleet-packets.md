@@ -104,8 +104,32 @@ These are all the runs, in their order, of 14 s each. The new build is `ac07ac98
 
 The median was lower in every pair. But the replicas lost less time in the new build's runs, 6 to 13% against 17 to 33%, which helped it by an unknown part. **The p99 follows the worst machine's echo in both builds, and no gain in it is shown.**
 
-On quiet machines, `f8491c9e` had 37.8 and 58 direct, beside an echo of 31 and 37, and 97% rode. That meets all three aims. Behind a balancer it had 60.8 and 134.
+On quiet machines, `f8491c9e` had 37.8 and 58 direct, beside an echo of 31 and 37, and 97% rode. That meets the aims, but the next two runs had starved machines, and p99s of 122 and 129. Behind a balancer it had 60.8 and 134, and then 65.2 and 322.
 On a third set, a third of whose machines were starved, `530af684` ran twice in turn with `f8491c9e`. Direct, they had 49 and 48 against 52 and 48 at the median, and 345 and 378 against 403 and 1,211 at the p99. Behind a balancer they had 170 and 113 against 138 and 117, and 1,309 and 694 against 1,530 and 1,990.
+
+## Three hosts
+
+Each cell has three runs of 12 s on a quiet machine, in turn. The new build is `bed99f96`, which still has the wait between batches. No request failed. The loss begins with the run, so those p99s include its first seconds.
+
+| `scripts/bench` | 0.9.0: p50 | p99 | Rode | New: p50 | p99 | Rode |
+|---|---|---|---|---|---|---|
+| `peak` | 33.9 | 36.4, 36.3, 36.2 | 100% | 33.7 to 33.9 | 36.6, 36.7, 36.1 | 100% |
+| `relayed` | 34.4 to 34.8 | 37.2, 37.5, 37.6 | 100% | 34.4 to 34.6 | 37.7, 37.6, 37.4 | 100% |
+| `stalling-disks` | 33.8 to 34.0 | 36.7, 36.7, 36.7 | 100% | 33.8 to 33.9 | 36.5, 36.7, 36.6 | 100% |
+| `loss-0.1` | 33.6 to 33.7 | 49, 43, 57 | 52% | 32.7 to 32.8 | 55, 48, 43 | 99% |
+| `loss-1` | 38.6 to 38.9 | 144, 126, 103 | 8% | 34.9 to 35.0 | 63, 45, 53 | 5% |
+
+At the peak a host takes 486 to 522 µs for 483 to 493, and about 150 MiB for 103. At 1% loss hosts take a fifth more processor time than 0.9.0's, replicas 45% more, and the path twice the bytes.
+
+Other work was timed with `f8491c9e` and `54d4d535` in turn, in three short runs each. `bulk`, `rate`, `relayed-transfers` and `kill-connect` were no worse. These were, and none was traced to its commit:
+
+| What | Before | After | The likely cause |
+|---|---|---|---|
+| A write's p99 with one copy, ms | 35.4, 34.9, 34.4 | 38.8, 39.0, 38.0 | The wait between batches, since taken out |
+| `run-untar` of 10,000 files, s | 5.8, 5.8, 4.9 | 6.5, 6.4, 6.2 | [B3028's](bugs/B3028-a-time-went-back-after-a-kill.md) lookup for each closed file |
+| S3 `PUT`s of 150 KB a second | 1,349, 1,273, 1,330 | 1,035, 1,151, 1,211 | Unknown. The runs lasted 1 s |
+| A volume's overwrite of 4 KiB, µs | 122, 114, 107 | 123, 124, 127 | Unknown |
+| A write past a new hole, µs | 149, 143, 137 | 192, 165, 159 | Unknown |
 
 ## Wrong guesses
 
