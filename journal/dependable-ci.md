@@ -114,6 +114,12 @@ Each was seen once, and neither test was changed.
 | `test_a_tenant_at_its_quota_can_fill_it_again_straight_after_a_flush` | `UNKNOWN` after 4 s, for the 7 MiB that follow the flush | 907 repeats took about 0.4 s, and at most 1.5. On a ninth of a core it took 1.9 s. The logs show no election, and the machine was not short of memory. It ran beside two tests of large flushes in a starved session, which is the likeliest cause: it needs 0.25 to 0.4 s of a core, and beside 22 spinning loops the two replies took 3.3 to 4.5 s, in five runs that all passed |
 | `test_no_holder_serves_a_tenant_before_the_stand_ins_are_heard[paused]` | A closed connection, where an error was expected. Nothing was served | 60 repeats, with the `GET` from 0 to 6 s after the pause, all got `TRYAGAIN`. It was seen on unfinished work. A host that hears of the suspension does close its clients, after 0.5 s. Nor did it show in 40 more runs, in six beside 14 spinning loops, or in six with pauses of up to 48 s and the `GET` up to 12 s later |
 
+## RQ's worker can take a minute to exit
+
+`test_a_job_queue_and_a_lock_on_valkey` failed once on a busy machine. Its worker had done every job, logged that it was unsubscribing, and then hung for the test's 60 s.
+By reading, RQ unsubscribes before it tells its listening thread to stop. If that thread takes the reply in between, it waits 60 s for the next message, and redis-py waits for the thread.
+The test now waits for the jobs to finish, and checks their results as before. It no longer waits for the worker to exit, but fails if that has exited with an error.
+
 ## Waits that stay over half of their limit
 
 Each waits out a time that the product or a rule sets, and so hardly grows with the load. The limit is what the test asserts.

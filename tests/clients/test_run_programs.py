@@ -260,7 +260,13 @@ def test_a_job_queue_and_a_lock_on_valkey(runner: Runner) -> None:
         assert rival.acquire(blocking=False)
         worker = recipes("Valkey", port)[1]
         assert worker[0] == "rq"
-        subprocess.run([sys.executable, "-m", "rq.cli", *worker[1:], "--burst"], check=True, timeout=PATIENCE)
+        # Its exit is not awaited: RQ can then wait for a minute on a thread of its own.
+        with subprocess.Popen([sys.executable, "-m", "rq.cli", *worker[1:], "--burst"]) as process:
+            try:
+                eventually(lambda: all(Job.fetch(job.id, client).is_finished for job in jobs))
+            finally:
+                process.kill()
+        assert process.returncode in (0, -signal.SIGKILL)
         results = [Job.fetch(job.id, client).return_value() for job in jobs]
         assert len(jobs) >= KILLS and results == [2 * number for number in range(len(jobs))]
 
