@@ -240,3 +240,6 @@ A model that wrote none of these changes read every test that differs from `f849
 | Three unit tests of ticks | They answer their batches | Same assertions. Required, since unanswered ones are now spaced, which has tests of its own |
 | Links through proxies, in the tests of health | The ledger must answer before it is cut | Same assertions. Required by the wait |
 | The stage of narrow paths, the trunks' pair, the heads' golden file and the fuzzer of volumes | New counts, faults and helpers | As strict. Not listed |
+| Two unit tests of hurried batches | They expect no wait, since that was taken out | As exact. The only call of `Tick::hurry` went with one, and has a test of its own again |
+| A tenant's own full sockets | Its clients read in turns | It still demands every reply. It was not run against B200 |
+| A job queue and a lock on Valkey | It waits for the jobs, and not for the worker's exit | As strict on Keelbox. RQ's clean exit is no longer checked |

@@ -384,6 +384,16 @@ mod tests {
     }
 
     #[test]
+    fn a_riders_batch_waits_until_a_connection_hurries_it() {
+        let now = Instant::now();
+        let mut tick = Tick { trip: 30 * MS, batch_sent: Some(now), ..Tick::default() };
+        let batch = tick.add_commit(700);
+        assert!(tick.end_sealing(now) && tick.batch_due(now) > Some(now));
+        tick.hurry(batch);
+        assert_eq!(tick.batch_due(now), Some(now));
+    }
+
+    #[test]
     fn an_answer_ends_the_spacing_even_if_earlier_batches_never_get_one() {
         let (mut tick, _, began) = with_batch(1);
         let now = began + 80 * MS;
