@@ -118,6 +118,7 @@ Each was seen once, and neither test was changed.
 
 `test_a_job_queue_and_a_lock_on_valkey` failed once on a busy machine. Its worker had done every job, logged that it was unsubscribing, and then hung for the test's 60 s.
 By reading, RQ unsubscribes before it tells its listening thread to stop. If that thread takes the reply in between, it waits 60 s for the next message, and redis-py waits for the thread.
+A pause of 0.1 s between those two calls forces it, with redis-py and Valkey alone.
 The test now waits for the jobs to finish, and checks their results as before. It no longer waits for the worker to exit, but fails if that has exited with an error.
 
 ## Waits that stay over half of their limit
@@ -135,5 +136,8 @@ Each waits out a time that the product or a rule sets, and so hardly grows with 
 | An ended secret closes its uploads, two cases | 14 s | 20 s | By reading, 10 s of draining a body, and two waits of 2 s |
 | A relayed client that reads slowly, with two pauses: the whole test | 130 to 133 s | 180 s | Its own 128 s of sleep, to pass the owner's minute twice |
 | A stranger cannot hold a tenant's lock: the whole test | 166 s | 300 s | Its own 139 s of sleep, in six floods |
+
+A whole run at loads of 65 to 280 showed no wait that the ledger's 3 s after a restart had brought near its limit. One there is **not explained.** In `test_a_backlog_of_anchors_crosses_slow_links`, the tenant was served after 50.5 of 60 s, and in another run after 30.9.
+In 17 repeats it took 0.9 to 7.5 s, with three of them sharing two cores. Release builds from before and after that round's changes did not differ.
 
 One wait does grow with the load. Stores through a mapping on a full disk used 5.5 of 10 s. That test shows an open bug, B1085, so missing the limit is an expected failure.
