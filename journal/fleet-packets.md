@@ -131,6 +131,21 @@ Other work was timed with `f8491c9e` and `54d4d535` in turn, in three short runs
 | A volume's overwrite of 4 KiB, µs | 122, 114, 107 | 123, 124, 127 | Unknown |
 | A write past a new hole, µs | 149, 143, 137 | 192, 165, 159 | Unknown |
 
+The final code, `2b430139`, then ran in turn with `f8491c9e`, in three runs each. It is no slower with one copy, but **it settles 2 s later when 1% loss begins.** That is probably [B3320's cost](bugs/B3320-late-processors-stopped-riding.md#cost), and was not traced.
+
+| What | Before | The final code |
+|---|---|---|
+| A write's p99 with one copy | 35.3, 34.9, 34.2 | 35.4, 34.7, 34.6 |
+| `loss-1`: p99 | 47, 45, 57 | 57, 58, 51 |
+| Its worst second after the first | 36, 36, 36 | **65, 60, 57** |
+| `loss-0.1`: p99 | 51, 44, 41 | 58, 40, 44 |
+| `narrow`: p99 | 258, 315, 343 | 271, 445, 391 |
+| `packets`, for a request: segments | 7.9, 8.0, 7.9 | 7.8, 7.9, 7.8 |
+| System calls | 8.5, 8.8, 8.8 | 8.1, 8.0, 8.0 |
+| Context switches | 1.8, 1.9, 1.9 | 1.5, 1.5, 1.4 |
+| A host's µs | 263, 242, 265 | 252, 241, 243 |
+| An idle host's system calls a second, just after that load | 4,551, 4,224, 4,110 | **5,416, 5,495, 5,615** |
+
 ## Wrong guesses
 
 - **That the product sent 16 segments for a relayed request.** It sent 5 to 6, so there was far less to remove than the aim supposed.
