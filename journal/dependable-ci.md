@@ -141,3 +141,5 @@ A whole run at loads of 65 to 280 showed no wait that the ledger's 3 s after a r
 In 17 repeats it took 0.9 to 7.5 s, with three of them sharing two cores. Release builds from before and after that round's changes did not differ.
 
 One wait does grow with the load. Stores through a mapping on a full disk used 5.5 of 10 s. That test shows an open bug, B1085, so missing the limit is an expected failure.
+
+A busy Celery worker's exit came after 10.1 of the 14 s for which its test watches. That test shows an open bug too, B913, and a worker that outlasts the limit does not fail it.
