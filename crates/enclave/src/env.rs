@@ -28,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Condition, Error, Limits, Pulse, Succession,
     ledger_room::LedgerRoom,
-    metrics::Metrics,
+    metrics::{Metrics, Waits},
     rewind::{Checks, Inquiry, RollCalls},
     usage::Usage,
 };
@@ -136,6 +136,11 @@ impl Env {
     /// It beats from the first call on, so a front end calls this before it takes clients.
     pub fn pulse(&self) -> &Pulse {
         self.pulse.get_or_init(|| Pulse::start(self.ledger.thaw().clone()))
+    }
+
+    /// The commits that have been released since the last call.
+    pub fn take_waits(&self) -> Waits {
+        self.metrics.take_waits()
     }
 
     /// What is wrong with this host as a whole.

@@ -80,6 +80,7 @@ pub use keelbox_shares::{
     abort_on_uncontained_panic, claim_overdue_turn, is_crowded, is_flooded, pause, take_leeway,
 };
 pub use keys::unsealable;
+pub use metrics::Waits;
 pub use pace::{HOLD, Pace, Strain, Turn};
 pub use pulse::{PATIENCE, Pulse, Vigil};
 pub use relay::{Protocol, Route};

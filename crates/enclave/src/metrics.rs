@@ -1,6 +1,9 @@
 //! The enclave's Prometheus metrics. The host reads them, so they hold only counts, sizes and times.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
 use keelbox_chain::TenantName;
 use keelbox_commit::Released;
@@ -29,6 +32,16 @@ pub(crate) enum Wait {
     Publish,
 }
 
+/// A longer wait counts as this in [`Waits`], so that one stalled tenant says little of the others.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+/// Commits that have been released, and the sum of their waits since their first writes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Waits {
+    pub commits: u64,
+    pub total: Duration,
+}
+
 pub(crate) struct Metrics {
     pub fences: Counter,
     pub refusals: Counter,
@@ -40,6 +53,8 @@ pub(crate) struct Metrics {
     stages: [Histogram; 3],
     commit_bytes: Histogram,
     commit_writes: Histogram,
+    released: AtomicU64,
+    waited_micros: AtomicU64,
 }
 
 impl Metrics {
@@ -55,6 +70,8 @@ impl Metrics {
             stages: STAGES.map(|_| Histogram::new(exponential_buckets(0.000_125, 2.0, 16))),
             commit_bytes: Histogram::new(exponential_buckets(256.0, 4.0, 10)),
             commit_writes: Histogram::new(exponential_buckets(1.0, 2.0, 14)),
+            released: AtomicU64::new(0),
+            waited_micros: AtomicU64::new(0),
         };
         registry.register("fences", "Fences that this enclave has published", metrics.fences.clone());
         registry.register("refusals", "Times that a tenant has become refused", metrics.refusals.clone());
@@ -90,6 +107,8 @@ impl Metrics {
         let Released { transactions, applied, sealed, sent, published } = *commit;
         self.commit_writes.observe(transactions.into());
         let micros = |from: Instant, to: Instant| (to - from).as_micros() as u64;
+        self.released.fetch_add(1, Relaxed);
+        self.waited_micros.fetch_add((now - applied).min(LONGEST_WAIT).as_micros() as u64, Relaxed);
         tracing::trace!(
             %tenant,
             transactions,
@@ -99,6 +118,11 @@ impl Metrics {
             holders = micros(published, now),
             "a commit is released"
         );
+    }
+
+    pub fn take_waits(&self) -> Waits {
+        let total = Duration::from_micros(self.waited_micros.swap(0, Relaxed));
+        Waits { commits: self.released.swap(0, Relaxed), total }
     }
 
     pub fn waited(&self, wait: Wait, took: Duration) {

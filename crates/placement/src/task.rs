@@ -152,6 +152,7 @@ impl Task {
     }
 
     fn tick(&mut self) {
+        self.tell(Event::Released(self.placer.env.take_waits()));
         let env = &self.placer.env;
         self.tell(Event::Tick(Sample {
             answered: (0..env.ledger.groups()).map(|group| env.ledger.last_heard(group)).collect(),
@@ -186,7 +187,7 @@ impl Task {
                 env.set_conditions(conditions);
                 env.mirrors.set_patience(self.planner.view().liveness.outage());
                 if env.machine.levels.allow(Level::TEN) {
-                    env.mirrors.beat(&(heartbeat, self.planner.view().health.starvation.strain()));
+                    env.mirrors.beat(&(heartbeat, self.planner.strain()));
                 } else {
                     env.mirrors.beat(&heartbeat);
                 }

@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, time::Duration};
 use keelbox_chain::{Head, HostName};
 use keelbox_machine::Moment;
 
-use super::{Errand, Gauges, Job, Planner};
+use super::{Errand, Gauges, Job, Planner, budget::Work};
 use crate::{
     calls::Status,
     view::{SETTLED, View, hosts::LIST_EVERY, tenants::Owned},
@@ -138,6 +138,10 @@ impl Planner {
         let Some((head, to)) = self.choose_gift(&mine, &loads, &takers, gauges) else {
             return self.end_step(false);
         };
+        if self.take_turn(Work::Adds, std::slice::from_ref(&to), false) != Some(true) {
+            (self.balance.due, self.balance.has_asked) = (self.in_about(STEP_EVERY), false);
+            return;
+        }
         let (placement, limit) = (head.descriptor().placement.clone(), Some(mine.owned - 1));
         self.balance.due = Moment::NEVER;
         self.start(head, Errand::Gift(to.clone()), Job::HandOver { to, placement, limit });

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use keelbox_chain::{Head, HostName, Placement, RunId, TenantName};
-use keelbox_enclave::{Condition, State};
+use keelbox_enclave::{Condition, State, Waits};
 use keelbox_ledger_client::{HostInfo, RunState, Ties};
 use keelbox_mirror::Standing;
 use keelbox_region::Lag;
@@ -25,6 +25,8 @@ pub(crate) enum Event {
     Tick(Sample),
     /// How a tenant stands now, with its ledger group. `None` if this host no longer keeps it.
     Changed(Tenant, Option<(Standing, usize)>),
+    /// The commits that have been released since the last such event.
+    Released(Waits),
     DiskFault(TenantName),
     /// The tenant's copy here has been written to, or a client is waiting for its owner.
     Wanted(TenantName),

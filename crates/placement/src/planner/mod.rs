@@ -4,6 +4,7 @@
 //!   with the number of tenants.
 //! - No served tenant is drained while its ledger group has no leader.
 //! - Tenants that cannot write go first, and wait for no limit, unless they are many and have no clients.
+//! - All other work takes its turn in the [`budget`], and so yields to clients.
 //! - A plan costs in proportion to the [cohorts](crate::view::cohorts), and to the tenants that have changed. Those that
 //!   only wait are looked at again at a fixed rate, however many they are.
 //!
@@ -12,6 +13,7 @@
 mod admission;
 mod balance;
 mod beat;
+mod budget;
 mod cost;
 mod failover;
 mod messages;
@@ -33,9 +35,12 @@ use keelbox_machine::{Backoff, Moment};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::Instant;
 
-use self::{balance::Balance, cost::Backlog, failover::Failover, offers::DiskFaults, setbacks::Setbacks};
+use self::{
+    balance::Balance, budget::Budget, cost::Backlog, failover::Failover, offers::DiskFaults,
+    setbacks::Setbacks,
+};
 pub(crate) use self::{failover::Doubt, messages::*, remedies::Remedies, upkeep::HANDOVERS_AT_ONCE};
-use crate::view::{Settings, View, liveness::Opinion};
+use crate::view::{Settings, View, liveness::Opinion, strain::Strain};
 
 /// How often an owner sees to its tenants, and works out who its neighbours are.
 const ROUND: Duration = Duration::from_millis(200);
@@ -65,11 +70,12 @@ enum Errand {
 pub(crate) struct Planner {
     view: View,
     busy: BTreeMap<TenantName, Errand>,
-    /// How many of those are handovers.
-    handovers: usize,
+    /// How many of those are handovers, to each host.
+    handovers: BTreeMap<HostName, usize>,
     failover: Failover,
     faults: DiskFaults,
     backlog: Backlog,
+    budget: Budget,
     balance: Balance,
     setbacks: Setbacks,
     last_round: Moment,
@@ -89,10 +95,11 @@ impl Planner {
         Self {
             view: View::new(settings, at),
             busy: BTreeMap::new(),
-            handovers: 0,
+            handovers: BTreeMap::new(),
             failover: Failover::default(),
             faults: DiskFaults::default(),
             backlog: Backlog::default(),
+            budget: Budget::default(),
             balance: Balance::default(),
             setbacks: Setbacks::default(),
             last_round: Moment::START,
@@ -109,12 +116,20 @@ impl Planner {
         &self.view
     }
 
+    /// What goes with this host's heartbeats.
+    pub fn strain(&self) -> Strain {
+        let mut strain = self.view.health.starvation.strain();
+        strain.pressure = self.budget.pressure();
+        strain
+    }
+
     pub fn handle(&mut self, event: Event, at: Instant) {
         self.view.advance(at);
         let (at, now, view) = (self.view.at, self.view.now, &mut self.view);
         match event {
             Event::Vitals(vitals) => view.health.vitals = vitals,
             Event::Tick(sample) => self.tick(sample),
+            Event::Released(waits) => self.budget.note(waits, now),
             Event::Changed(tenant, standing) => {
                 if standing.as_ref().is_some_and(|(it, _)| view.is_loss(&tenant, it.head.descriptor())) {
                     view.health.note_loss(now);
@@ -236,7 +251,9 @@ impl Planner {
     }
 
     fn start(&mut self, head: Head, errand: Errand, job: Job) {
-        self.handovers += usize::from(matches!(errand, Errand::Handover(_)));
+        if let Errand::Handover(to) = &errand {
+            *self.handovers.entry(to.clone()).or_default() += 1;
+        }
         let earlier = self.busy.insert(head.descriptor().name.clone(), errand);
         assert_eq!(earlier, None, "a tenant has one job at a time");
         self.actions.push(Action::Run(head, job));
@@ -246,6 +263,9 @@ impl Planner {
         let (now, has_failed) = (self.view.now, outcome == Outcome::Failed);
         let errand = self.busy.remove(&name).expect("only what has begun ends");
         self.failover.idle_takeovers.end(&name);
+        if outcome == Outcome::Declined {
+            self.budget.give_back(now);
+        }
         let next_takeover = if errand == Errand::Takeover { self.in_about(failover::RETRY) } else { now };
         let next_look = if outcome == Outcome::Declined { now + self.between_looks() } else { now };
         self.view.tenants.held.look_again_by_name(&name, next_takeover);
@@ -254,7 +274,8 @@ impl Planner {
             Errand::Order | Errand::Takeover | Errand::Offer => {}
             Errand::Amendment => self.setbacks.note((self.view.me.host.clone(), Some(name)), has_failed, now),
             Errand::Handover(to) => {
-                self.handovers -= 1;
+                self.handovers.entry(to.clone()).and_modify(|count| *count -= 1);
+                self.handovers.retain(|_, count| *count > 0);
                 self.setbacks.note((to, Some(name)), has_failed, now);
             }
             Errand::Gift(to) => {

@@ -188,11 +188,22 @@ fn regroup(view: &View, owned: &Owned) -> Option<Remedy> {
     }
 }
 
+/// Whether a host that is away is still some tenant's mirror. Dropping it from the others can wait until that one has its
+/// copy, and costs a second copy of each if the host returns first.
+fn is_awaited(view: &View, host: &HostName) -> bool {
+    !view.is_retired(host)
+        && !view.has_bad_disk(host)
+        && view.tenants.owned.count(|it| it.absent.contains_key(host) && it.lineup.mirrors.contains(host)) > 0
+}
+
 fn drop_former(view: &View, owned: &Owned) -> Option<Remedy> {
     let Lineup { mirrors, former, .. } = &owned.lineup;
     // A host of the cell, or one that would get its seat back, would only be sent its copy again.
-    let stays =
-        |it: &&HostName| view.hosts.mirrors().contains(it) && view.is_willing(it) || view.hosts.has_seat(it);
+    let stays = |it: &&HostName| {
+        view.hosts.mirrors().contains(it) && view.is_willing(it)
+            || view.hosts.has_seat(it)
+            || is_awaited(view, it)
+    };
     // After a move, the new owner may share a zone with a mirror until the tenant has joined its cell.
     let counted = || owned.lineup.counted();
     let is_crowded = is_astray(view, owned) && view.hosts.shares_a_zone(&view.me.host, mirrors);

@@ -7,6 +7,7 @@ use keelbox_machine::Moment;
 
 use super::{
     Action, Change, Errand, Gauges, Job, Planner, Replacement,
+    budget::Work,
     remedies::{LOST_MIRRORS, Remedies, Remedy, Urgency, is_astray, remedies},
     setbacks::URGENT_PAUSE,
 };
@@ -15,7 +16,7 @@ use crate::{
     view::{cohorts::Tenant, tenants::Owned},
 };
 
-/// Handovers that one host runs at once, and the amendments that it starts in a round for tenants that take writes.
+/// Handovers that one host runs at once to any other, and the amendments that it starts in a round for tenants that take writes.
 pub(crate) const HANDOVERS_AT_ONCE: usize = 16;
 const AMENDMENTS_PER_ROUND: usize = 32;
 /// The tenants that a host copies into its cell at a time.
@@ -95,8 +96,8 @@ impl Planner {
         let has_room = |host: &&HostName| {
             lineup.is_held_by(host) || view.status_of(host).is_some_and(|status| bytes <= status.room_bytes)
         };
-        let hand_over = |to: &HostName, placement| match self.handovers {
-            HANDOVERS_AT_ONCE.. => Fit::Later,
+        let hand_over = |to: &HostName, placement| match self.handovers.get(to) {
+            Some(HANDOVERS_AT_ONCE..) => Fit::Later,
             _ => Fit::Now(
                 Errand::Handover(to.clone()),
                 Job::HandOver { to: to.clone(), placement, limit: None },
@@ -112,7 +113,16 @@ impl Planner {
             }
             Remedy::GoHome(home) => {
                 let is_due = has_room(&home) && self.may_try(home, name, view.status_of(home)?.well_for);
-                return is_due.then(|| hand_over(home, lineup.placement.clone()));
+                return match is_due.then(|| hand_over(home, lineup.placement.clone()))? {
+                    Fit::Later => Some(Fit::Later),
+                    fit => {
+                        let is_retry = self.setbacks.last(&(home.clone(), Some(name.clone()))).is_some();
+                        let work = if lineup.is_held_by(home) { Work::Relieves } else { Work::Adds };
+                        self.take_turn(work, std::slice::from_ref(home), is_retry)?
+                            .then_some(fit)
+                            .or(Some(Fit::Later))
+                    }
+                };
             }
             Remedy::Replace(_, Urgency::IfStalled)
                 if gauges.stalled_for(name) < Some(LOST_MIRRORS) && !gauges.has_full_mirrors(name) =>
@@ -143,6 +153,17 @@ impl Planner {
         if !is_urgent && (round.amendments == 0 || copies > 0 && !self.backlog.has_room(now)) {
             return Some(Fit::Later);
         }
+        if !is_urgent && owned.progress.writable {
+            let is_retry = self.setbacks.last(&(view.me.host.clone(), Some(name.clone()))).is_some();
+            let (work, to) = match &change {
+                Change::Replace(Replacement { spares, .. }) => (Work::Adds, &spares[..1]),
+                Change::Widen(cell) => (Work::Adds, &cell[..]),
+                Change::Narrow { .. } => (Work::Relieves, &[][..]),
+            };
+            if !self.take_turn(work, to, is_retry)? {
+                return Some(Fit::Later);
+            }
+        }
         round.amendments = round.amendments.saturating_sub(1);
         self.backlog.add(bytes * copies as u64, now);
         match &mut change {
@@ -152,6 +173,17 @@ impl Planner {
         }
         // With no mirror to answer them, the writes under way would hold a drain up for seconds.
         Some(Fit::Now(Errand::Amendment, Job::Amend { change, drain: owned.progress.writable && !is_urgent }))
+    }
+
+    /// Whether there was a turn for work that falls `to` these hosts. `None` for a retry that must let others pass.
+    pub(super) fn take_turn(&mut self, work: Work, to: &[HostName], is_retry: bool) -> Option<bool> {
+        let view = &self.view;
+        if !self.budget.has_turn(is_retry, view.now) {
+            return (!self.budget.has_turn(false, view.now)).then_some(false);
+        }
+        let theirs = to.iter().filter_map(|host| view.strain_of(host)).map(|it| it.pressure).max();
+        self.budget.take(work, theirs.unwrap_or(0), view.tenants.owned.len(), view.now);
+        Some(true)
     }
 
     fn may_try(&self, host: &HostName, name: &TenantName, longest: Duration) -> bool {

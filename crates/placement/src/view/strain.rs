@@ -21,6 +21,8 @@ const ROOMY_WAIT: Duration = Duration::from_millis(10);
 pub(crate) struct Strain {
     /// Its usual wait for a processor.
     wait: Duration,
+    /// How much longer than usual its clients wait, in the steps of the planner's budget.
+    pub pressure: u8,
 }
 
 impl Strain {
@@ -47,7 +49,7 @@ impl Starvation {
     }
 
     pub fn strain(&self) -> Strain {
-        Strain { wait: self.quartile(2) }
+        Strain { wait: self.quartile(2), pressure: 0 }
     }
 
     pub fn is_starved(&self) -> bool {
@@ -63,7 +65,8 @@ impl Starvation {
 fn only_a_lasting_wait_that_its_cell_does_not_share_is_starvation() {
     let is_starved = |samples: usize, wait_ms, cell_ms: &[u64]| {
         let mut host = Starvation::default();
-        let cell = Vec::from_iter(cell_ms.iter().map(|&ms| Strain { wait: Duration::from_millis(ms) }));
+        let cell =
+            Vec::from_iter(cell_ms.iter().map(|&ms| Strain { wait: Duration::from_millis(ms), pressure: 0 }));
         for ms in [vec![1; SAMPLES], vec![wait_ms; samples]].concat() {
             host.note(Duration::from_millis(ms), cell.clone());
         }

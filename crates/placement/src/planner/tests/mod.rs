@@ -1,6 +1,7 @@
 //! The planner alone, at sizes that no test of whole hosts can reach.
 
 mod model;
+mod repairs;
 
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 

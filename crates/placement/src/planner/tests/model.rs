@@ -1,7 +1,7 @@
 //! A fleet of real planners, over a ledger, links and disks that are only numbers.
 //!
 //! Each question is answered by the next tick. A host sends and takes in 260 MB/s, tenants with no whole mirror first.
-//! A copy that a fence no longer names is gone at once, and tenants are not written to.
+//! A copy that a fence no longer names is gone at once, and writes add no bytes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,7 +11,7 @@ use std::{
 use keelbox_chain::{
     Descriptor, FenceKind, Head, HostName, Owner, Record, RunId, SigningKey, TenantId, TenantName,
 };
-use keelbox_enclave::State;
+use keelbox_enclave::{State, Waits};
 use keelbox_ledger_client::{HostInfo, RunState};
 use keelbox_mirror::{Progress, Standing};
 use tokio::time::Instant;
@@ -24,6 +24,7 @@ use crate::{
         cohorts::Tenant,
         health::Vitals,
         liveness::{Endpoint, HEARTBEAT, Heartbeat},
+        strain::Strain,
     },
 };
 
@@ -43,7 +44,7 @@ pub struct Process {
     me: Owner,
     inbox: Vec<Event>,
     watched: BTreeSet<Endpoint>,
-    heartbeat: Option<Heartbeat>,
+    heartbeat: Option<(Heartbeat, Strain)>,
     told: BTreeMap<usize, Standing>,
     unbooted: Vec<usize>,
 }
@@ -60,6 +61,9 @@ pub struct Model {
     pub tenant_bytes: u64,
     pub boots_per_tick: usize,
     pub has_leader: bool,
+    /// With clients, each tenant has ten commits a second, which wait this long.
+    pub wait: Option<Duration>,
+    zones: usize,
     pub copied_bytes: u64,
     pub fences: usize,
     /// How often a planner has asked about one tenant.
@@ -96,6 +100,11 @@ impl Gauges for Model {
 impl Model {
     /// A fleet at rest. Its cells are hosts 0 to 2, 3 to 5 and so on, and those left over own nothing.
     pub fn new(hosts: usize, tenants_per_host: usize, tenant_bytes: u64) -> Self {
+        Self::in_zones(hosts, hosts, tenants_per_host, tenant_bytes)
+    }
+
+    /// The hosts take the zones in turn.
+    pub fn in_zones(zones: usize, hosts: usize, tenants_per_host: usize, tenant_bytes: u64) -> Self {
         let now = Instant::now();
         let mut model = Self {
             hosts: (0..hosts).map(|_| None).collect(),
@@ -103,6 +112,8 @@ impl Model {
             tenant_bytes,
             boots_per_tick: usize::MAX,
             has_leader: true,
+            wait: None,
+            zones,
             copied_bytes: 0,
             fences: 0,
             looks: 0.into(),
@@ -169,8 +180,12 @@ impl Model {
             address: format!("{host}:1"),
             run: RunId(self.runs.to_be_bytes()),
         };
-        let settings =
-            Settings { me: me.clone(), zone: Some(me.address.clone()), copies: 3, most_held: 20_000 };
+        let settings = Settings {
+            me: me.clone(),
+            zone: Some(format!("{}:1", host % self.zones)),
+            copies: 3,
+            most_held: 20_000,
+        };
         let info = HostInfo {
             owner: me.clone(),
             silence: Duration::ZERO,
@@ -285,13 +300,13 @@ impl Model {
         let Some(mut process) = self.hosts[host].take() else { return };
         self.listed.get_mut(&host).unwrap().1 = self.now;
         let heard = process.watched.iter().filter_map(|port| {
-            Some(Event::Heard(
-                port.clone(),
-                self.hosts[number(port.host.as_str())].as_ref()?.heartbeat.clone()?,
-                None,
-            ))
+            let (heartbeat, strain) = self.hosts[number(port.host.as_str())].as_ref()?.heartbeat.clone()?;
+            Some(Event::Heard(port.clone(), heartbeat, Some(strain)))
         });
+        let commits = process.planner.view().tenants.owned.len() as u32;
+        let waits = self.wait.map(|wait| Waits { commits: commits.into(), total: wait * commits });
         let own = [
+            Event::Released(waits.unwrap_or_default()),
             Event::Vitals(process.vitals),
             Event::Tick(Sample { answered: vec![self.leader_heard], ..Sample::default() }),
         ];
@@ -316,7 +331,10 @@ impl Model {
     fn perform(&mut self, host: usize, action: Action) -> Option<Event> {
         let silence = |heard: Instant| (self.now - heard).saturating_sub(HEARTBEAT);
         match action {
-            Action::Beat { heartbeat, .. } => self.process(host).heartbeat = Some(heartbeat),
+            Action::Beat { heartbeat, .. } => {
+                let process = self.process(host);
+                process.heartbeat = Some((heartbeat, process.planner.strain()));
+            }
             Action::Watch(ports) => self.process(host).watched = ports,
             Action::GiveUpWrites { .. } => {}
             Action::List(ties) => {

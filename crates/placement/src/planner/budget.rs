@@ -1,0 +1,148 @@
+//! The turns of the work that a host makes for itself: new copies, changes of holders and tenants' returns. No I/O.
+//!
+//! Each such job pauses a tenant for a fence, and a new copy adds to its hosts' load for good. So jobs are spread out
+//! while the host has clients, and further while those wait longer than they used to.
+//!
+//! - A host with no clients is not held back, and neither is a tenant that cannot write or must leave.
+//! - A turn has a longest length, so every repair ends: all of a host's tenants get one within eight minutes.
+//! - A job that has failed gets only a turn that no other wants.
+
+use std::time::Duration;
+
+use keelbox_enclave::Waits;
+use keelbox_machine::Moment;
+
+/// A busy host gives all its tenants a turn in this time, so its load grows slowly enough for the waits to show it.
+const ALL_TURNS: Duration = Duration::from_secs(30);
+/// The turn of a busy host that has few tenants.
+const LONGEST_TURN: Duration = Duration::from_millis(200);
+/// Turns are given this far ahead, so a few tenants wait for none.
+const LEAD: Duration = Duration::from_secs(1);
+/// A host is busy at this many commits a second. With fewer, its turns are shorter and its waits count for less.
+const BUSY_RATE: f64 = 200.0;
+/// Waits are judged this often.
+const PERIOD: Duration = Duration::from_millis(500);
+/// What a period's rate and delay still count for after the next one. A host that has stalled releases no commits.
+const FADING: f64 = 0.92;
+/// The usual wait follows longer ones over this time, as it must when the ledger has moved away.
+const USUAL_MEMORY: Duration = Duration::from_secs(600);
+/// The delay, over the usual wait, that makes one step of pressure.
+const STEP: Duration = Duration::from_millis(10);
+const MOST_PRESSURE: u8 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Work {
+    /// It adds a holder, which every later commit is sent to.
+    Adds,
+    /// It drops a holder or gives a tenant back, which relieves this host. So it yields less.
+    Relieves,
+}
+
+#[derive(Default)]
+pub(crate) struct Budget {
+    /// The commits of this period, and its start.
+    period: (Waits, Moment),
+    /// In seconds: the least mean wait of late, and how far the mean has just been over that.
+    usual: Option<f64>,
+    delay: f64,
+    /// From 0, with no commits, to 1.
+    busyness: f64,
+    free_at: Moment,
+    last_turn: Duration,
+}
+
+impl Budget {
+    /// Takes the commits that have been released since the last call.
+    pub fn note(&mut self, waits: Waits, now: Moment) {
+        let (so_far, began) = &mut self.period;
+        *so_far = Waits { commits: so_far.commits + waits.commits, total: so_far.total + waits.total };
+        let length = now - *began;
+        if length < PERIOD {
+            return;
+        }
+        let (Waits { commits, total }, _) = std::mem::replace(&mut self.period, (Waits::default(), now));
+        let busyness = (commits as f64 / length.as_secs_f64() / BUSY_RATE).min(1.0);
+        (self.busyness, self.delay) = (busyness.max(self.busyness * FADING), self.delay * FADING);
+        if commits > 0 {
+            let mean = total.as_secs_f64() / commits as f64;
+            let usual = self.usual.map_or(mean, |usual| usual.min(mean));
+            self.usual = Some(usual + (mean - usual) * PERIOD.div_duration_f64(USUAL_MEMORY));
+            let most = STEP.as_secs_f64() * f64::from(2 * MOST_PRESSURE);
+            self.delay = self.delay.max(((mean - usual) * busyness).min(most));
+        }
+    }
+
+    /// How much longer than usual this host's clients wait, in steps.
+    pub fn pressure(&self) -> u8 {
+        ((self.delay / STEP.as_secs_f64()) as u8).min(MOST_PRESSURE)
+    }
+
+    pub(super) fn has_turn(&self, is_retry: bool, now: Moment) -> bool {
+        if is_retry { self.free_at <= now } else { self.free_at - now < LEAD }
+    }
+
+    /// Takes a turn for one of this host's `tenants`. `theirs` is the pressure on the hosts that the work falls to.
+    pub(super) fn take(&mut self, work: Work, theirs: u8, tenants: usize, now: Moment) {
+        let (mine, theirs) = (self.pressure().max(1), theirs.clamp(1, MOST_PRESSURE));
+        let stretch = if work == Work::Adds { mine * mine } else { mine }.max(theirs * theirs);
+        let turn = (ALL_TURNS / tenants.max(1) as u32).min(LONGEST_TURN);
+        self.last_turn = turn.mul_f64(if theirs > 1 { 1.0 } else { self.busyness }) * u32::from(stretch);
+        self.free_at = self.free_at.max(now) + self.last_turn;
+    }
+
+    /// A job has stopped before it cost anything.
+    pub(super) fn give_back(&mut self, now: Moment) {
+        self.free_at = now + (self.free_at - now).saturating_sub(self.last_turn);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(100);
+
+    /// The turns in a minute, up to 10,000, of a host with 200 tenants whose waits have gone from 35 ms to `wait_ms`.
+    fn turns(work: Work, rate: u32, wait_ms: u64, theirs: u8) -> usize {
+        let (mut budget, mut turns) = (Budget::default(), 0);
+        for tick in 1..=700 {
+            let (now, commits) = (Moment::START + TICK * tick, rate / 10);
+            let wait = Duration::from_millis(if tick < 50 { 35 } else { wait_ms });
+            budget.note(Waits { commits: commits.into(), total: wait * commits }, now);
+            while tick > 100 && turns < 10_000 && budget.has_turn(false, now) {
+                budget.take(work, theirs, 200, now);
+                turns += 1;
+            }
+        }
+        turns
+    }
+
+    #[test]
+    fn work_yields_to_clients_by_how_long_they_wait_but_never_stops() {
+        assert_eq!(turns(Work::Adds, 0, 35, 0), 10_000);
+        assert_eq!([35, 60, 500].map(|wait_ms| turns(Work::Adds, 1800, wait_ms, 0)), [406, 102, 26]);
+        assert_eq!([35, 60, 500].map(|wait_ms| turns(Work::Relieves, 1800, wait_ms, 0)), [406, 203, 102]);
+    }
+
+    #[test]
+    fn an_idle_host_yields_to_the_clients_of_the_host_that_it_gives_work() {
+        assert_eq!([Work::Adds, Work::Relieves].map(|work| turns(work, 0, 35, u8::MAX)), [26, 26]);
+    }
+
+    #[test]
+    fn a_few_slow_commits_hold_nothing_back() {
+        assert!(turns(Work::Adds, 10, 200, 0) > 8000);
+    }
+
+    #[test]
+    fn a_host_that_stalls_does_not_pass_for_idle_and_a_retry_takes_only_a_spare_turn() {
+        let (mut budget, at) = (Budget::default(), |tick| Moment::START + TICK * tick);
+        (1..=50).for_each(|tick| budget.note(Waits { commits: 100, total: TICK * 4 }, at(tick)));
+        (51..=80).for_each(|tick| budget.note(Waits::default(), at(tick)));
+        assert!(budget.has_turn(true, at(80)));
+        budget.take(Work::Adds, 0, 10, at(80));
+        assert!(budget.has_turn(false, at(81)) && !budget.has_turn(true, at(81)));
+        budget.give_back(at(81));
+        assert!(budget.has_turn(true, at(81)));
+    }
+}
