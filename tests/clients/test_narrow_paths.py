@@ -11,7 +11,7 @@ from lab import Labs, via
 from s3 import BUCKET, Store
 
 
-@pytest.mark.bug("B3410", open="the upload failed")
+@pytest.mark.bug("B3410")
 def test_an_upload_that_outruns_both_mirrors_is_stored(labs: Labs) -> None:
     """Each path carries the 16 MiB that may be under way in about 3 s, and half the upload in 8."""
     lab = labs.start()

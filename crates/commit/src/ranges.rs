@@ -44,6 +44,12 @@ impl Ranges {
         (start < len).then(|| start..end())
     }
 
+    /// How many bytes are missing from a prefix.
+    pub fn missing(&self, segment: SegmentId, len: u64) -> u64 {
+        let Some(held) = self.0.get(&segment) else { return len };
+        held.beyond.gaps(&(held.prefix.min(len)..len)).map(|gap| gap.end - gap.start).sum()
+    }
+
     pub fn covers(&self, segment: SegmentId, len: u64) -> bool {
         self.gap(segment, len).is_none()
     }
@@ -75,7 +81,10 @@ mod tests {
             for range in (0..3).map(|place| &all[choice / all.len().pow(place) % all.len()]) {
                 ranges.add(segment, range.clone());
                 plain.insert(range.clone());
-                (0..8).for_each(|len| assert_eq!(ranges.gap(segment, len), plain.gaps(&(0..len)).next()));
+                for len in 0..8 {
+                    assert_eq!(ranges.gap(segment, len), plain.gaps(&(0..len)).next());
+                    assert_eq!(ranges.missing(segment, len), plain.gaps(&(0..len)).flatten().count() as u64);
+                }
             }
         }
     }

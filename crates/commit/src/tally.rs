@@ -209,6 +209,17 @@ impl Tally {
         extents(&self.staged)
     }
 
+    /// Those of the `holders` that have been sent most of what is staged. A commit needs one holder to have it all, so a
+    /// writer that went on whenever any had room would leave each a gap that grows with the upload.
+    pub fn leaders(&self, holders: impl Iterator<Item = usize>) -> Vec<usize> {
+        let unsent = |holder: usize| -> u64 {
+            self.staged.iter().map(|(&segment, &len)| self.holders[holder].sent.missing(segment, len)).sum()
+        };
+        let all = Vec::from_iter(holders.map(|holder| (unsent(holder), holder)));
+        let least = all.iter().map(|(unsent, _)| *unsent).min();
+        all.into_iter().filter(|(unsent, _)| Some(*unsent) == least).map(|(_, holder)| holder).collect()
+    }
+
     /// Whether `holder` has synced all of `extents` that can still be needed.
     pub fn has(&self, holder: usize, extents: &[Extent]) -> bool {
         let synced = &self.holders[holder].synced;

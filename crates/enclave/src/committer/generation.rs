@@ -381,12 +381,14 @@ impl Generation {
 
     /// Fails the generation if its disk, its mirrors or the ledger have taken too long.
     pub fn watch(&mut self, io: &Io, now: Instant) -> Watch {
-        let back = self.serving.shipper.last_crowded().map(Instant::into_std);
         let (env, pipeline) = (&self.serving.env, self.serving.replies.look());
         let oldest = [Stage::OwnDisk, Stage::Holders, Stage::Ledger].map(|stage| pipeline.oldest(stage));
         // No event tells one that has failed when it has waited long enough for its holders, or one that is landing.
         let is_due = self.wants.turn && pipeline.has_riders() || self.wants.landing;
-        let review = |commit| self.follower.review(commit, &io.convoy, back, now.into_std());
+        let review = |commit: &Commit| {
+            let beside = self.serving.shipper.last_crowded(commit.sealed.into()).map(Instant::into_std);
+            self.follower.review(commit, &io.convoy, beside, now.into_std())
+        };
         let standing = pipeline.oldest_for_holders().map(review).unwrap_or_default();
         drop(pipeline);
         self.serving.is_path_crowded.store(standing.is_crowded, Relaxed);

@@ -20,6 +20,8 @@ use crate::{Error, Session};
 const STAGING_BLOCKS: usize = 4;
 const MAX_BLOCK_EXTENTS: usize = 256;
 const SMALL_BLOCK_BYTES: usize = super::RANGED_EXTENT_BYTES;
+/// Content of over this length reaches a mirror before its commit is made. Less would not be worth the extra trip.
+const LONG_BYTES: u64 = 4 << 20;
 /// A block is in memory twice: as it came, and encrypted.
 const COPIES: usize = 2;
 
@@ -99,6 +101,9 @@ impl Writer {
             self.stage(block).await?;
         }
         self.settle(0).await?;
+        if self.len > LONG_BYTES {
+            self.session.until_staged_is_mirrored().await;
+        }
         if let Some(Block { mut bytes, mut charge, .. }) = self.filling.take() {
             bytes.shrink_to_fit();
             charge.force(bytes.len());

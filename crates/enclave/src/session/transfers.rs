@@ -49,6 +49,13 @@ impl Session {
         Err(rebooted())
     }
 
+    /// Waits until a mirror has what has been staged, so that the commit which names it holds no later write up.
+    pub(crate) async fn until_staged_is_mirrored(&self) {
+        if let Some(serving) = self.if_serving(Arc::clone) {
+            serving.retired.run_until_cancelled(serving.shipper.settle()).await;
+        }
+    }
+
     async fn write_ahead(
         &self,
         serving: &Arc<Serving>,

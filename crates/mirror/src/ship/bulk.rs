@@ -1,6 +1,6 @@
 //! Bytes that go by the bulk link: staged values, checkpoints, large commits, and what a mirror lacks.
 //!
-//! Only the fastest mirror holds a writer back. A slower one is skipped, and then has a gap like any other,
+//! Only the mirror that is furthest ahead holds a writer back. Another is skipped if it has no room, and then has a gap like any other,
 //! which is filled from the owner's disk.
 
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
@@ -9,6 +9,7 @@ use futures::{FutureExt, future::select_all};
 use keelbox_machine::Backoff;
 use keelbox_store::{Booking, Chunk, Error, Extent, MismatchKind, Want};
 use keelbox_wire::rpc;
+use parking_lot::MutexGuard;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{
@@ -43,6 +44,12 @@ impl Need {
     }
 }
 
+impl State {
+    fn leaders(&self) -> Vec<usize> {
+        self.tally.leaders((0..self.mirrors.len()).filter(|&index| self.mirrors[index].is_current()))
+    }
+}
+
 impl Shipper {
     /// Counts bytes against the mirrors' room until the result is dropped, which should be once they have been sent.
     pub fn book(&self, bytes: u64) -> impl Send + use<> {
@@ -57,8 +64,8 @@ impl Shipment {
         }
         let bytes: usize = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
         let cost = bytes.min(URGENT_TENANT_BYTES) as u32;
-        let mut reserved = self.room_on_a_whole_mirror(cost).await;
-        let state = &mut *self.state.lock();
+        let (mut state, mut reserved) = self.room_on_a_leader(cost).await;
+        let state = &mut *state;
         self.rouse(state);
         let mut rooms = Vec::new();
         // The bulk link can outrun the attachment, and a mirror turns away a ticket that it has yet to hear of.
@@ -76,14 +83,27 @@ impl Shipment {
             .for_each(|chunk| state.tally.stage(Extent { segment: chunk.segment, len: chunk.end() }));
     }
 
-    async fn room_on_a_whole_mirror(&self, bytes: u32) -> Option<(usize, Room)> {
-        let waits: Vec<_> = {
+    /// Room on a whole mirror that has missed least of what is staged, if any is whole. None has passed it while the
+    /// state is locked.
+    async fn room_on_a_leader(&self, bytes: u32) -> (MutexGuard<'_, State>, Option<(usize, Room)>) {
+        loop {
+            let leaders = self.state.lock().leaders();
+            if leaders.is_empty() {
+                return (self.state.lock(), None);
+            }
+            let room = |&index: &usize| {
+                self.peers[index].urgent_room(bytes).map(move |room| Some((index, room?))).boxed()
+            };
+            let room = tokio::select! {
+                biased;
+                (room, ..) = select_all(leaders.iter().map(room)) => room,
+                () = self.until(|state| state.leaders() != leaders) => continue,
+            };
             let state = self.state.lock();
-            let whole = (0..self.peers.len()).filter(|&index| state.mirrors[index].is_current());
-            let room = |index: usize| self.peers[index].urgent_room(bytes);
-            whole.map(|index| room(index).map(move |room| Some((index, room?))).boxed()).collect()
-        };
-        if waits.is_empty() { None } else { select_all(waits).await.0 }
+            if room.as_ref().is_none_or(|(index, _)| state.leaders().contains(index)) {
+                return (state, room);
+            }
+        }
     }
 
     pub(super) async fn settle(self: &Arc<Self>) {

@@ -104,9 +104,10 @@ impl Shipper {
         state.tally.is_quorum(state.mirrors.iter().filter(|mirror| mirror.is_current()).count())
     }
 
-    /// When a mirror's answers were last kept waiting by the commits that it sends this host.
-    pub fn last_crowded(&self) -> Option<Instant> {
-        self.0.0.peers.iter().filter_map(|peer| peer.last_crowded()).max()
+    /// When something last moved that a commit which was `sealed` then may wait behind: bulk bytes that left before it, or
+    /// the commits that a mirror sends this host ahead of its answers.
+    pub fn last_crowded(&self, sealed: Instant) -> Option<Instant> {
+        self.0.0.peers.iter().filter_map(|peer| peer.last_crowded().max(peer.last_stored(sealed))).max()
     }
 
     /// The newest commit that enough whole holders have had.
@@ -114,7 +115,7 @@ impl Shipper {
         self.0.0.state.lock().tally.durable()
     }
 
-    /// Sends bytes that are in the folder and that a later commit will need. Waits while the fastest mirror
+    /// Sends bytes that are in the folder and that a later commit will need. Waits while every mirror
     /// is too far behind.
     pub async fn bulk(&self, chunks: Vec<Chunk>) {
         self.0.0.bulk(chunks).await;

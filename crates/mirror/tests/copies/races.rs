@@ -158,6 +158,29 @@ async fn a_wait_for_staged_bytes_ends_though_the_mirrors_take_turns() {
     tokio::time::timeout(Duration::from_secs(5), settled).await.expect("the other mirror is sent them too");
 }
 
+/// B3410
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_outruns_both_mirrors_leaves_one_of_them_little_to_get() {
+    let mut fleet = Fleet::start(Config::default()).await;
+    for (host, delay_ms) in [(1, 500), (2, 510)] {
+        fleet.disk_delays[host] = Duration::from_millis(delay_ms);
+        fleet.cut_power(host).await;
+        fleet.boot(host).await;
+    }
+    let writer = fleet.begin();
+    writer.until(|progress| progress.whole.len() == 2).await;
+    let mut blobs = Vec::new();
+    for _ in 0..96 {
+        let (blob, chunks) = writer.region.stage(vec![1; 1 << 20].into()).unwrap();
+        blobs.push(blob);
+        writer.shipper.bulk(chunks).await;
+    }
+    let mib = |host| fleet.host(host).store.files().folder_bytes(&fleet.head.descriptor().name) >> 20;
+    let held =
+        |host| fleet.host(host).folder.files().holdings().unwrap().iter().map(|it| it.len).sum::<u64>() >> 20;
+    assert!(held(1).max(held(2)) >= 96 - 17, "{:?} MiB, in files of {:?}", [1, 2].map(held), [1, 2].map(mib));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_mirror_whose_disk_does_not_answer_the_comparison_is_sent_little() {
     let mut fleet = Fleet::start(Config::default()).await;
