@@ -81,12 +81,16 @@ impl Budget {
         if is_retry { self.free_at <= now } else { self.free_at - now < LEAD }
     }
 
-    /// Takes a turn for one of this host's `tenants`. `theirs` is the pressure on the hosts that the work falls to.
-    pub(super) fn take(&mut self, work: Work, theirs: u8, tenants: usize, now: Moment) {
+    /// The turn for one of this host's `tenants`. `theirs` is the pressure on the hosts that the work falls to.
+    pub(super) fn turn(&self, work: Work, theirs: u8, tenants: usize) -> Duration {
         let (mine, theirs) = (self.pressure().max(1), theirs.clamp(1, MOST_PRESSURE));
         let stretch = if work == Work::Adds { mine * mine } else { mine }.max(theirs * theirs);
         let turn = (ALL_TURNS / tenants.max(1) as u32).min(LONGEST_TURN);
-        self.last_turn = turn.mul_f64(if theirs > 1 { 1.0 } else { self.busyness }) * u32::from(stretch);
+        turn.mul_f64(if theirs > 1 { 1.0 } else { self.busyness }) * u32::from(stretch)
+    }
+
+    pub(super) fn take(&mut self, work: Work, theirs: u8, tenants: usize, now: Moment) {
+        self.last_turn = self.turn(work, theirs, tenants);
         self.free_at = self.free_at.max(now) + self.last_turn;
     }
 

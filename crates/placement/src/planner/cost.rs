@@ -24,11 +24,12 @@ const LEAD: Duration = Duration::from_secs(1);
 /// How long to wait for a mirror that takes no bytes.
 pub(super) fn patience(view: &View, mirror: &HostName) -> Duration {
     let bytes = view.tenants.owned.bytes(|owned| owned.lineup.is_held_by(mirror));
+    let share = |divisor| share_of_copying(view, bytes, divisor).max(view.all_turns / divisor);
     match view.liveness.last_word(mirror) {
         // Nothing is gained by waiting for a disk.
         Some(status) if status.has_bad_disk => PATIENCE.0,
-        Some(status) if status.leaving => share_of_copying(view, bytes, STOPPED_DIVISOR),
-        _ => share_of_copying(view, bytes, VANISHED_DIVISOR),
+        Some(status) if status.leaving => share(STOPPED_DIVISOR),
+        _ => share(VANISHED_DIVISOR),
     }
 }
 

@@ -6,7 +6,7 @@ use keelbox_chain::HostName;
 
 use super::{Change, Replacement, cost};
 use crate::view::{
-    View,
+    SETTLED, View,
     liveness::Opinion,
     strain::Strain,
     tenants::{ATTACHING, Lineup, Owned},
@@ -191,9 +191,10 @@ fn regroup(view: &View, owned: &Owned) -> Option<Remedy> {
 /// Whether a host that is away is still some tenant's mirror. Dropping it from the others can wait until that one has its
 /// copy, and costs a second copy of each if the host returns first.
 fn is_awaited(view: &View, host: &HostName) -> bool {
-    !view.is_retired(host)
-        && !view.has_bad_disk(host)
-        && view.tenants.owned.count(|it| it.absent.contains_key(host) && it.lineup.mirrors.contains(host)) > 0
+    let is_away = view.tenants.owned.count(|it| it.absent.contains_key(host)) > 0;
+    // The list of hosts takes some seconds to show that it is back in its cell.
+    let is_just_back = view.tenants.resumed.get(host).is_some_and(|at| view.now - *at < SETTLED);
+    (is_away || is_just_back) && !view.is_retired(host) && !view.has_bad_disk(host)
 }
 
 fn drop_former(view: &View, owned: &Owned) -> Option<Remedy> {

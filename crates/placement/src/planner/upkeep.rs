@@ -39,6 +39,8 @@ enum Fit {
 
 impl Planner {
     pub(super) fn keep_up(&mut self, gauges: &dyn Gauges) {
+        let tenants = self.view.tenants.owned.len();
+        self.view.all_turns = self.budget.turn(Work::Adds, 0, tenants) * tenants as u32;
         let (view, owned) = (&self.view, &self.view.tenants.owned);
         self.backlog.review(view, self.busy.is_empty());
         let is_joining = |it: &Owned| {
@@ -145,6 +147,12 @@ impl Planner {
             ),
             // Dropping a former holder need not wait for that.
             Remedy::Join(_) => return (!round.may_join && lineup.former.is_empty()).then_some(Fit::Later),
+            // A mirror that has died counts as whole until its link is given up, which a slow network puts off.
+            Remedy::Narrow(Change::Narrow { whole, .. })
+                if whole.iter().any(|it| view.missed_for(it).is_some()) =>
+            {
+                return None;
+            }
             Remedy::Narrow(change) => (change.clone(), 0, false),
         };
         if !self.may_try(&view.me.host, name, RETRY) {

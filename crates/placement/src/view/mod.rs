@@ -66,6 +66,8 @@ pub(crate) struct View {
     pub answers: BTreeMap<HostName, (Option<Status>, Moment)>,
     /// What came with each neighbour's last heartbeat.
     pub strains: BTreeMap<HostName, Strain>,
+    /// How long the planner's budget would now take to give each of this host's tenants a new copy.
+    pub all_turns: Duration,
 }
 
 impl View {
@@ -83,6 +85,7 @@ impl View {
             tenants: Tenants::default(),
             answers: BTreeMap::new(),
             strains: BTreeMap::new(),
+            all_turns: Duration::ZERO,
         }
     }
 

@@ -39,14 +39,19 @@ fn with_copies(model: &Model, copies: usize) -> usize {
 }
 
 #[test]
-fn a_zone_that_is_away_for_half_a_minute_at_the_peak_costs_little_more_than_its_tenants_return() {
-    let mut model = lose_a_zone(300, PRESSED);
-    let before = run(&mut model, 27);
-    bring_it_back(&mut model);
-    let (most, copies) = (before.max(run(&mut model, 70)), model.copied_bytes / TENANT_BYTES);
-    assert!(most <= 200 * 4 && copies <= 200 * 6, "{most} fences in a second, and {copies} copies");
-    assert_eq!(model.fences as u64, 100 * 133 + 2 * copies);
-    assert_as_new(&mut model, 133);
+fn a_zone_that_is_away_at_the_peak_costs_little_more_than_its_tenants_return() {
+    for (seconds, copies_each) in [(27, 0..=0), (87, 10..=15)] {
+        let mut model = lose_a_zone(30, PRESSED);
+        let before = run(&mut model, seconds);
+        bring_it_back(&mut model);
+        let (most, copies) = (before.max(run(&mut model, 90)), model.copied_bytes / TENANT_BYTES);
+        assert!(
+            most <= 20 * 4 && copies_each.contains(&(copies / 20)),
+            "{most} fences a second, {copies} copies"
+        );
+        assert_eq!(model.fences as u64, 10 * 133 + 2 * copies);
+        assert_as_new(&mut model, 133);
+    }
 }
 
 #[test]
@@ -67,7 +72,7 @@ fn a_zone_that_returns_in_mid_repair_is_sent_no_copy_again() {
 #[test]
 fn the_repair_ends_however_long_clients_wait() {
     let mut model = lose_a_zone(30, Duration::from_secs(1));
-    model.run(9 * MINUTE);
+    model.run(10 * MINUTE);
     assert_eq!((with_copies(&model, 3), model.copied_bytes), (30 * 133, 30 * 133 * TENANT_BYTES));
     model.run(3 * MINUTE);
     assert!(model.tenants.iter().all(|it| it.head.descriptor().holders().count() == 3));
@@ -76,7 +81,7 @@ fn the_repair_ends_however_long_clients_wait() {
 #[test]
 fn tenants_that_a_second_loss_leaves_with_one_copy_wait_for_no_turn() {
     let mut model = lose_a_zone(30, PRESSED);
-    model.run(30);
+    model.run(70);
     model.cut_power(1);
     model.run(4);
     assert_eq!(with_copies(&model, 2), 30 * 133);
