@@ -6,9 +6,8 @@
 use keelbox_chain::{Head, Version};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_store::{Chunk, Folder, Mismatch, Want, unpack_cargo};
-use tokio::time::timeout;
 
-use crate::{Env, Error, ledger_out_of_reach};
+use crate::{Env, Error};
 
 /// Oldest first. The folder authenticates each chunk.
 #[derive(Default)]
@@ -19,9 +18,8 @@ impl Env {
     ///
     /// If the chain has moved on from `head`, the holders have the rest of its commits.
     pub async fn cargo(&self, head: &Head) -> Result<Cargo, Error> {
-        let read =
-            timeout(self.limits.boot_wait, self.ledger.cargo_of(&head.descriptor().name, head.tenant()));
-        let parcels = read.await.map_err(|_| ledger_out_of_reach())?;
+        let name = &head.descriptor().name;
+        let parcels = self.await_ledger(name, self.ledger.cargo_of(name, head.tenant())).await?;
         let chunks = Vec::from_iter(parcels.iter().filter_map(|parcel| unpack_cargo(parcel)).flatten());
         // A restore or a reinstatement inherits the cargo of another version, which may lie earlier in the same segment.
         let Version { segment, offset, .. } = head.version();

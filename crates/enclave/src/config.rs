@@ -121,7 +121,7 @@ pub struct Limits {
     pub unwritten_bytes_per_tenant: u64,
     /// Tenants that verify their regions at once. One with a waiting client does not queue.
     pub boots_at_once: usize,
-    /// The same for the whole of a first boot, which also waits for the ledger and the other holders.
+    /// The same for the whole of a boot, which also waits for the ledger and the other holders.
     pub starts_at_once: usize,
     /// Steps of checkpoints and cleaning that run at once on the host.
     pub chores_at_once: usize,

@@ -22,7 +22,7 @@ use crate::{
     committer::Committer,
     config::memory_for_copies,
     env::{EVENT_QUEUE_EVENTS, Env},
-    lifecycle::Order,
+    lifecycle::{Line, Order},
     metrics::Metrics,
     relay::Relays,
 };
@@ -105,6 +105,7 @@ impl Enclave {
             shares: keelbox_shares::Shares::new(machine.clone(), limits.client_memory_bytes),
             boots: Semaphore::new(limits.boots_at_once),
             starts: Semaphore::new(limits.starts_at_once),
+            boot_lines: bundle.ledger.groups.iter().map(|_| Line::new(limits.starts_at_once)).collect(),
             begun: Mutex::default(),
             sweeper: Default::default(),
             fences_made: 0.into(),

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    pin::pin,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -21,7 +22,7 @@ use keelbox_wire::Node;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, broadcast, mpsc, oneshot, watch},
-    time::Instant,
+    time::{Instant, timeout_at},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -75,6 +76,8 @@ pub struct Env {
     pub(crate) metrics: Metrics,
     pub(crate) boots: Semaphore,
     pub(crate) starts: Semaphore,
+    /// One for each ledger group.
+    pub(crate) boot_lines: Vec<crate::lifecycle::Line>,
     /// See [`crate::Enclave::take_begun`].
     pub(crate) begun: Mutex<BTreeSet<TenantName>>,
     /// See [`crate::Enclave::calls_to_sweep`].
@@ -184,6 +187,31 @@ impl Env {
     /// The newest head of a name, with its signatures checked. It may be a tombstone. Refused if the ledger has gone back.
     pub async fn head(&self, name: &TenantName) -> Result<Head, Error> {
         checked(self.read_head(name).await?.ok_or(Error::NoSuchTenant)?)
+    }
+
+    /// [`head`](Self::head) for a boot, which has no client's time-out to keep.
+    pub(crate) async fn await_head(&self, name: &TenantName) -> Result<Head, Error> {
+        let reading = self.await_ledger(name, self.mirrors.read_head(name)).await?;
+        checked(crate::rewind::undisputed(reading)?.ok_or(Error::NoSuchTenant)?)
+    }
+
+    /// Waits for calls to a name's group as long as a client would, and longer while that group is working through this host's
+    /// calls. They would be answered all the same, and the next try would only join the back of the queue.
+    pub(crate) async fn await_ledger<T>(
+        &self,
+        name: &TenantName,
+        calls: impl Future<Output = T>,
+    ) -> Result<T, Error> {
+        let (group, mut calls, mut since) = (self.layout.group_of(name), pin!(calls), Instant::now());
+        loop {
+            if let Ok(answer) = timeout_at(since + self.limits.boot_wait, &mut calls).await {
+                return Ok(answer);
+            }
+            since = self.ledger.last_heard(group);
+            if !self.ledger.is_behind(group) || since.elapsed() >= self.limits.boot_wait {
+                return Err(ledger_out_of_reach());
+            }
+        }
     }
 
     /// A new fence, with the fleet's level in it, the administrator that asked for it, and the orders up to `before`.

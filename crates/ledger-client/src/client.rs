@@ -364,6 +364,11 @@ impl Client {
         self.0.groups[group].shared.last_heard.lock().unwrap_or_else(Instant::now)
     }
 
+    /// Whether this client's calls to the leader of `group` have lately had to wait, for the path, for its work, or for a leader.
+    pub fn is_behind(&self, group: usize) -> bool {
+        *self.0.groups[group].shared.behind_until.lock() > Some(Instant::now())
+    }
+
     /// When most witnesses of `group` were last answering. Plain reads and writes need them, and no leader.
     pub fn last_witnessed(&self, group: usize) -> Option<Instant> {
         *self.0.groups[group].shared.last_witnessed.lock()

@@ -7,6 +7,7 @@
 //! - A batch is also a heartbeat. Only a link that has nothing to carry sends a probe instead.
 //! - A late answer gets one probe at once. TCP finds a lost packet by the one behind it, and otherwise only after
 //!   200 ms.
+//! - Each lane keeps to a [window](crate::outbox), so that a slow path's queue is here and not in the network.
 //! - Every message names the replicas that do not answer. While the leader is one of them, the others are told
 //!   often, so that it can hand over.
 //!
@@ -20,8 +21,9 @@ use tokio::time::Instant;
 
 use crate::{
     HeardTime, Landmark,
+    budget::SLOW,
     link::Event,
-    outbox::{Call, Outbox},
+    outbox::{Call, MAX_SENT_OPS, Outbox},
     protocol::{Batch, FIRST_GROUP, HEARTBEAT, Lane, MAX_BATCHES, Members, Tenure, ToClient, ToReplica},
 };
 
@@ -46,6 +48,8 @@ pub(crate) struct Shared {
     pub last_witnessed: Mutex<Option<Instant>>,
     /// When they last published an anchor or confirmed a read.
     pub last_vouched: Mutex<Option<Instant>>,
+    /// Until when the leader counts as behind with this client's calls, other than a pipe's.
+    pub behind_until: Mutex<Option<Instant>>,
     pub round_trip: Mutex<RoundTrip>,
     pub relinked: tokio::sync::watch::Sender<()>,
     pub milestones: Mutex<crate::milestones::Milestones>,
@@ -97,8 +101,8 @@ pub(crate) struct Exchange {
 impl Exchange {
     pub fn new(members: usize, group: usize, is_present: bool, shared: Arc<Shared>, now: Instant) -> Self {
         Self {
-            anchors: Outbox::default(),
-            general: Outbox::default(),
+            anchors: Outbox::new(MAX_SENT_OPS),
+            general: Outbox::new(MAX_SENT_OPS),
             shared,
             is_present,
             members: (0..members).map(|_| Member::default()).collect(),
@@ -190,11 +194,11 @@ impl Exchange {
                     self.is_holder = notice.is_holder;
                 }
             }
-            Event::Message(ToClient::Reply { id, answers, time, .. }) => {
+            Event::Message(ToClient::Reply { id, answers, time, held }) => {
                 self.answered(member, id, now);
                 let outbox = if self.anchors.awaits(id) { &mut self.anchors } else { &mut self.general };
                 self.shared.time.note(time, outbox.sent_at(id));
-                if let Some(sent) = outbox.answer(id, answers, time) {
+                if let Some(sent) = outbox.answer(id, answers, time, held, now) {
                     self.note_heard(Some(now));
                     self.round_trip.note(now - sent);
                 }
@@ -231,9 +235,14 @@ impl Exchange {
     /// To be called every [`HEARTBEAT`].
     pub fn tick(&mut self, now: Instant) {
         self.idle_ticks = if self.is_idle() { self.idle_ticks.saturating_add(1) } else { 0 };
-        self.anchors.forget_abandoned();
-        self.general.forget_abandoned();
+        self.anchors.tick();
+        self.general.tick();
         *self.shared.round_trip.lock() = self.round_trip;
+        let is_leaderless = self.leader.is_none() && !self.general.is_empty();
+        if is_leaderless || self.general.oldest_sent().is_some_and(|at| now - at >= SLOW) {
+            // The next batches take that long to show it again.
+            *self.shared.behind_until.lock() = Some(now + 2 * SLOW);
+        }
         let late = self.round_trip.timeout();
         for (number, member) in self.members.iter_mut().enumerate() {
             let is_late = |link: &Link| link.waiting_since.is_some_and(|since| now - since > late);

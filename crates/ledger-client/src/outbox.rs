@@ -3,8 +3,11 @@
 //! A call stays here until it is answered or its caller has gone, so the callers bound its size. When the leader
 //! changes, the calls that were under way go back to the front of the queue, so the ledger always meets a chain's
 //! records in their order.
+//!
+//! The **window** is how many operations may be under way. It halves in each round trip that the path has made [`SLOW`], and
+//! doubles in each other. The rest wait here, where a call whose caller leaves is never sent.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use tokio::{
     sync::{mpsc, oneshot},
@@ -13,11 +16,13 @@ use tokio::{
 
 use crate::{
     Reading,
+    budget::SLOW,
     protocol::{Answer, MAX_BATCH_OPS, MAX_BATCHES, Op},
 };
 
 /// The most operations under way, which bounds what one link costs the leader.
-const MAX_SENT_OPS: usize = 64 * MAX_BATCH_OPS;
+pub(crate) const MAX_SENT_OPS: usize = 64 * MAX_BATCH_OPS;
+const LEAST_WINDOW: usize = 16;
 
 /// Takes a pipe's answers from one reply, each with its call's number and operation, and that reply's time.
 pub(crate) type Mailbox = mpsc::UnboundedSender<Mail>;
@@ -79,15 +84,29 @@ struct Sent {
     calls: Vec<Call>,
 }
 
-#[derive(Default)]
 pub(crate) struct Outbox {
     queued: VecDeque<Call>,
     /// Oldest first.
     sent: VecDeque<Sent>,
     sent_ops: usize,
+    window: usize,
+    /// What the window is after a rest.
+    first_window: usize,
 }
 
 impl Outbox {
+    pub fn new(first_window: usize) -> Self {
+        let (queued, sent, sent_ops) = Default::default();
+        Self { queued, sent, sent_ops, window: first_window, first_window }
+    }
+
+    pub fn tick(&mut self) {
+        self.forget_abandoned();
+        if self.is_empty() {
+            self.window = self.first_window;
+        }
+    }
+
     pub fn push(&mut self, call: Call) {
         self.queued.push_back(call);
     }
@@ -106,17 +125,21 @@ impl Outbox {
         self.sent.front().filter(|oldest| oldest.id == id).map(|oldest| oldest.at)
     }
 
+    pub fn oldest_sent(&self) -> Option<Instant> {
+        self.sent.front().map(|oldest| oldest.at)
+    }
+
     pub fn has_sent(&self) -> bool {
         !self.sent.is_empty()
     }
 
     /// Whether something is queued, and the leader would read it at once.
     pub fn can_send(&self) -> bool {
-        !self.queued.is_empty() && self.sent.len() < MAX_BATCHES && self.sent_ops < MAX_SENT_OPS
+        !self.queued.is_empty() && self.sent.len() < MAX_BATCHES && self.sent_ops < self.window
     }
 
     pub fn next_batch(&mut self, id: u64, at: Instant) -> Vec<Op> {
-        let fitting = self.queued.iter().take(MAX_BATCH_OPS);
+        let fitting = self.queued.iter().take(MAX_BATCH_OPS.min(self.window - self.sent_ops));
         let page =
             fitting.clone().position(|call| matches!(&call.op, Op::Read(read) if read.is_page_of_heads()));
         let count = page.map_or(fitting.len(), |position| position + 1);
@@ -127,9 +150,22 @@ impl Outbox {
         ops
     }
 
-    /// Hands out a batch's answers, and returns when it was sent. `None` for a batch that was taken back.
-    pub fn answer(&mut self, id: u64, answers: Vec<Answer>, time: Reading) -> Option<Instant> {
+    /// Hands out a batch's answers, and returns when it was sent. `None` for a batch that was taken back. The leader has
+    /// `held` it for so long, which no window would shorten.
+    pub fn answer(
+        &mut self,
+        id: u64,
+        answers: Vec<Answer>,
+        time: Reading,
+        held: Duration,
+        now: Instant,
+    ) -> Option<Instant> {
         let Sent { at, calls, .. } = self.sent.pop_front_if(|oldest| oldest.id == id)?;
+        let window = match (now - at).saturating_sub(held) >= SLOW {
+            true => self.window.min(self.sent_ops).saturating_sub(calls.len().div_ceil(2)),
+            false => self.window + calls.len(),
+        };
+        self.window = window.clamp(LEAST_WINDOW, MAX_SENT_OPS);
         self.sent_ops -= calls.len();
         deliver(calls.into_iter().zip(answers), time);
         Some(at)
@@ -154,7 +190,58 @@ impl Outbox {
     }
 
     /// Forgets the queued calls that nobody waits for.
-    pub fn forget_abandoned(&mut self) {
+    fn forget_abandoned(&mut self) {
         self.queued.retain(|call| call.caller.is_waiting());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::Read;
+
+    fn call(outbox: &mut Outbox, count: usize) -> Vec<oneshot::Receiver<Answer>> {
+        let one = |_| {
+            let (answer, answered) = oneshot::channel();
+            outbox.push(Call { op: Op::Read(Read::HostBook), caller: Caller::Future(answer) });
+            answered
+        };
+        (0..count).map(one).collect()
+    }
+
+    /// Sends one batch, and answers it. Returns its size.
+    fn round_trip(outbox: &mut Outbox, on_the_path: Duration, held: Duration) -> usize {
+        let now = Instant::now();
+        let count = outbox.next_batch(1, now).len();
+        outbox.answer(1, vec![Answer::Flag(true); count], Reading::UNKNOWN, held, now + on_the_path + held);
+        count
+    }
+
+    #[test]
+    fn the_window_follows_the_path_and_not_the_leaders_work() {
+        let mut outbox = Outbox::new(MAX_SENT_OPS);
+        let _callers = call(&mut outbox, 10_000);
+        let sizes =
+            [SLOW, SLOW, SLOW, SLOW / 2, SLOW / 2, SLOW].map(|it| round_trip(&mut outbox, it, 4 * SLOW));
+        assert_eq!(sizes, [1024, 512, 256, 128, 256, 512]);
+    }
+
+    /// B3046.
+    #[test]
+    fn on_a_slow_path_calls_whose_callers_leave_are_never_sent() {
+        let mut outbox = Outbox::new(MAX_SENT_OPS);
+        let _first = call(&mut outbox, 1);
+        round_trip(&mut outbox, SLOW, Duration::ZERO);
+        let callers = call(&mut outbox, 1000);
+        assert_eq!(round_trip(&mut outbox, SLOW, Duration::ZERO), LEAST_WINDOW);
+        drop(callers);
+        outbox.tick();
+        let _later = call(&mut outbox, 100);
+        assert_eq!(
+            round_trip(&mut outbox, SLOW, Duration::ZERO),
+            100,
+            "a lane that has rested starts afresh"
+        );
+        assert!(outbox.is_empty());
     }
 }

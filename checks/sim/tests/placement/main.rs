@@ -9,6 +9,7 @@ mod delays;
 mod disks;
 mod failover;
 mod ledger;
+mod outages;
 mod returns;
 mod sickness;
 mod sign_ups;

@@ -3,9 +3,11 @@
 //! Until this process has served a tenant, it tries for as long as the newest fence names its host, unless its disk is
 //! old and a clone is at work. From then on it boots only while that fence is its own, or on an order. So racing clones settle after one win each.
 
+mod line;
 mod orders;
 mod pause;
 mod phases;
+mod turns;
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -19,12 +21,14 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-pub(crate) use self::orders::{Answer, Order, Purpose};
+pub(crate) use self::{
+    line::Line,
+    orders::{Answer, Order, Purpose},
+};
 use crate::{
     Error,
     access::Access,
-    boot::{BOOT_TURN, Boot, BootError},
-    chores::in_turn,
+    boot::{Boot, BootError},
     committer::Committer,
     env::{Env, checked},
     phase::{Entry, Phase},
@@ -38,8 +42,6 @@ const SOUND_GENERATION: Duration = Duration::from_secs(3);
 const LAST_VERDICTS: Duration = Duration::from_millis(100);
 /// How long a generation that is about to be drained goes on for the sake of its background work.
 const SETTLING: Duration = Duration::from_millis(500);
-/// Longer than any boot waits for its turn.
-const IN_LINE: Duration = Duration::from_secs(3600);
 /// A long transaction runs again if it has been allowed too little. A drain waits for so many attempts that begin in this time.
 const LONG_ATTEMPTS: (usize, Duration) = (4, crate::PATIENCE);
 const ATTEMPT_GAP: Duration = Duration::from_millis(50);
@@ -112,8 +114,9 @@ impl Lifecycle {
                 Next::Serve(running) => self.serve(running).await,
                 Next::Stop => break,
                 _ if self.env.stopping.is_cancelled() => break,
-                Next::Boot(Some(head)) if self.served.is_none() => self.start(head).await,
-                Next::Boot(head) => self.boot(head).await,
+                // It stands down, or goes on from a fence. What is boxed takes no room in the task of an idle tenant.
+                Next::Boot(head @ Some(_)) if self.served.is_some() => Box::pin(self.boot(head)).await,
+                Next::Boot(head) => Box::pin(self.boot_in_turn(head)).await,
                 Next::Retry(delay) => self.wait(Some(delay)).await,
                 Next::Rest => self.wait(None).await,
             };
@@ -260,25 +263,6 @@ impl Lifecycle {
             tracing::warn!(tenant = %self.entry.name, generation = serving.generation.number, %cause, "generation ended");
         }
         drained.ok().map(|()| serving.head.lock().clone())
-    }
-
-    /// A host that starts has all its tenants to boot. They take turns, so that one with a client waits for few others.
-    async fn start(&mut self, head: Head) -> Next {
-        let (env, entry) = (self.env.clone(), self.entry.clone());
-        let mut turn = env.starts.try_acquire().ok();
-        if turn.is_none() {
-            // A client that comes meanwhile starts the boot, and so has the whole of its wait ahead.
-            self.set_patience(IN_LINE);
-            turn = tokio::select! {
-                biased;
-                () = env.stopping.cancelled() => return Next::Stop,
-                turn = env.starts.acquire() => turn.ok(),
-                () = entry.wanted.notified() => { entry.wanted.notify_one(); None }
-            };
-            self.set_patience(env.limits.boot_wait);
-        }
-        // What is boxed takes no room in the task of an idle tenant.
-        Box::pin(in_turn(turn, BOOT_TURN, self.boot(Some(head)))).await
     }
 
     async fn boot(&mut self, head: Option<Head>) -> Next {
@@ -443,7 +427,7 @@ impl Lifecycle {
     async fn head(&self, known: Option<Head>) -> Result<Head, Error> {
         match known {
             Some(head) => checked(head),
-            None => self.env.head(&self.entry.name).await,
+            None => self.env.await_head(&self.entry.name).await,
         }
     }
 

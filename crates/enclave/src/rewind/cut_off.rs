@@ -14,7 +14,7 @@ use keelbox_mirror::Mirrors;
 use keelbox_region::{Endings, Store};
 use tokio::time::{sleep, timeout};
 
-use crate::{Env, Error, chores::contained, ledger_out_of_reach};
+use crate::{Env, Error, chores::contained};
 
 const FOLDERS_AT_ONCE: usize = 8;
 const RETRY: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(10));
@@ -199,8 +199,7 @@ impl Env {
         }) {
             let ends;
             (ends, endings) = self.ends(head, self.mirrors.voids(head).await).await?;
-            let is_clear = timeout(self.limits.boot_wait, self.judge(head, ends, occasion)).await;
-            if !is_clear.map_err(|_| ledger_out_of_reach())?? {
+            if !self.await_ledger(&head.descriptor().name, self.judge(head, ends, occasion)).await?? {
                 return Ok(endings.are_all_read);
             }
         }
@@ -281,7 +280,7 @@ impl Env {
         let end = |(version, stamp): (Version, Stamp)| async move {
             End { version, stamp, lacks_milestone: self.lacks_milestone(group, &stamp).await }
         };
-        let ends = timeout(self.limits.boot_wait, join_all(Vec::from_iter(commits.into_iter().map(end))));
-        ends.await.map(|ends| (ends, endings)).map_err(|_| ledger_out_of_reach())
+        let ends = join_all(Vec::from_iter(commits.into_iter().map(end)));
+        Ok((self.await_ledger(&head.descriptor().name, ends).await?, endings))
     }
 }

@@ -80,12 +80,7 @@ impl Env {
     /// where the name has no living tenant, of any that had it.
     pub(crate) async fn read_head(&self, name: &TenantName) -> Result<Option<Head>, Error> {
         let reading = timeout(self.limits.boot_wait, self.mirrors.read_head(name));
-        let Reading { head, lost } = reading.await.map_err(|_| ledger_out_of_reach())?;
-        let living = head.as_ref().filter(|head| !head.is_deleted()).map(Head::tenant);
-        match lost.iter().find(|lost| lost.refuses && living.is_none_or(|it| it == lost.head.tenant())) {
-            Some(lost) => Err(went_back(lost)),
-            None => Ok(head),
-        }
+        undisputed(reading.await.map_err(|_| ledger_out_of_reach())?)
     }
 
     /// Makes the fence of `head` durable on this host, so that no loss of the ledger undoes it in silence.
@@ -139,6 +134,14 @@ impl Env {
             in_ledger: None,
             refuses: false,
         })
+    }
+}
+
+pub(crate) fn undisputed(Reading { head, lost }: Reading) -> Result<Option<Head>, Error> {
+    let living = head.as_ref().filter(|head| !head.is_deleted()).map(Head::tenant);
+    match lost.iter().find(|lost| lost.refuses && living.is_none_or(|it| it == lost.head.tenant())) {
+        Some(lost) => Err(went_back(lost)),
+        None => Ok(head),
     }
 }
 

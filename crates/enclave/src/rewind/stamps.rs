@@ -77,8 +77,7 @@ impl Env {
             return Ok(());
         }
         let stamps = self.stamps_of(head, others, patience).await?;
-        let is_doubted = timeout(self.limits.boot_wait, self.doubt_if_behind(head, stamps)).await;
-        match is_doubted.map_err(|_| ledger_out_of_reach())?? {
+        match self.await_ledger(&head.descriptor().name, self.doubt_if_behind(head, stamps)).await?? {
             Some(fresh) => self.require_nothing_beyond(&fresh).await,
             None => Ok(()),
         }

@@ -24,6 +24,8 @@ use self::rise::Rise;
 use crate::pacer::Pacer;
 
 pub(crate) const PACKET_BYTES: usize = 1400;
+/// A message that the path has taken so long over has waited in a queue, since no ledger is that far away.
+pub(crate) const SLOW: Duration = Duration::from_millis(500);
 /// With less than this unanswered, a delay is not of the sender's making.
 const LIGHT_BYTES: usize = 4 * PACKET_BYTES;
 /// A nearer ledger is judged as if it were so far, since a busy processor can delay answers by many of its round trips.
