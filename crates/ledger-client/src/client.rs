@@ -374,7 +374,7 @@ impl Client {
         *self.0.groups[group].shared.last_witnessed.lock()
     }
 
-    /// When they last published an anchor of this client's, or confirmed a read.
+    /// When they last published an anchor of this client's or confirmed a read, or were only held up by a jammed path.
     pub fn last_vouched(&self, group: usize) -> Option<Instant> {
         *self.0.groups[group].shared.last_vouched.lock()
     }

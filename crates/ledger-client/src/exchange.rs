@@ -25,6 +25,7 @@ use crate::{
     link::Event,
     outbox::{Call, MAX_SENT_OPS, Outbox},
     protocol::{Batch, FIRST_GROUP, HEARTBEAT, Lane, MAX_BATCHES, Members, Tenure, ToClient, ToReplica},
+    witnesses::JAMMED_PATIENCE,
 };
 
 /// How often a link that has nothing else to say is probed.
@@ -33,6 +34,8 @@ const KEEPALIVE: Duration = Duration::from_secs(1);
 const WATCHED_KEEPALIVE: Duration = Duration::from_secs(5);
 /// Ticks without an answer after which a link is dialled afresh.
 const TICKS_TO_HANG_UP: u32 = 30;
+/// Witnesses may be late because the path is full, so the leader is at first sent no more than TCP would send at once.
+const FIRST_ANCHORS: usize = 64;
 /// Ticks without a call after which a group that names this host in no tenant is no longer attended.
 pub(crate) const TICKS_TO_LEAVE: u32 = 50;
 /// A round trip's batches must fit the window with room to spare, or they would leave in bursts.
@@ -46,10 +49,12 @@ pub(crate) struct Shared {
     pub last_heard: Mutex<Option<Instant>>,
     /// When a majority of the witnesses were last found to be answering.
     pub last_witnessed: Mutex<Option<Instant>>,
-    /// When they last published an anchor or confirmed a read.
+    /// When they last published an anchor or confirmed a read, or were only held up by a jammed path.
     pub last_vouched: Mutex<Option<Instant>>,
     /// Until when the leader counts as behind with this client's calls, other than a pipe's.
     pub behind_until: Mutex<Option<Instant>>,
+    /// Until when the path counts as jammed, by a pipe's word.
+    pub jammed_until: Mutex<Option<Instant>>,
     pub round_trip: Mutex<RoundTrip>,
     pub relinked: tokio::sync::watch::Sender<()>,
     pub milestones: Mutex<crate::milestones::Milestones>,
@@ -90,6 +95,7 @@ pub(crate) struct Exchange {
     is_first_group: bool,
     is_holder: bool,
     is_attended: bool,
+    is_jammed: bool,
     idle_ticks: u32,
     messages: u64,
     /// When general calls last left.
@@ -101,7 +107,7 @@ pub(crate) struct Exchange {
 impl Exchange {
     pub fn new(members: usize, group: usize, is_present: bool, shared: Arc<Shared>, now: Instant) -> Self {
         Self {
-            anchors: Outbox::new(MAX_SENT_OPS),
+            anchors: Outbox::new(if members > 1 { FIRST_ANCHORS } else { MAX_SENT_OPS }),
             general: Outbox::new(MAX_SENT_OPS),
             shared,
             is_present,
@@ -110,6 +116,7 @@ impl Exchange {
             is_first_group: group == FIRST_GROUP,
             is_holder: false,
             is_attended: false,
+            is_jammed: false,
             idle_ticks: TICKS_TO_LEAVE,
             messages: 0,
             last_sent: now,
@@ -243,12 +250,14 @@ impl Exchange {
             // The next batches take that long to show it again.
             *self.shared.behind_until.lock() = Some(now + 2 * SLOW);
         }
-        let late = self.round_trip.timeout();
+        self.is_jammed = *self.shared.jammed_until.lock() > Some(now);
+        let (late, patience) =
+            (self.round_trip.timeout(), TICKS_TO_HANG_UP * if self.is_jammed { JAMMED_PATIENCE } else { 1 });
         for (number, member) in self.members.iter_mut().enumerate() {
             let is_late = |link: &Link| link.waiting_since.is_some_and(|since| now - since > late);
             if member.link.as_ref().is_none_or(is_late) {
                 member.missed = member.missed.saturating_add(1);
-                if member.missed.is_multiple_of(TICKS_TO_HANG_UP) && member.link.take().is_some() {
+                if member.missed.is_multiple_of(patience) && member.link.take().is_some() {
                     self.actions.push_back((number, Action::HangUp));
                 }
             }
@@ -360,9 +369,11 @@ impl Exchange {
         }
     }
 
-    /// The members that have had a probe and the time to answer it, or have had no link for as long.
+    /// The members that have had a probe and the time to answer it, or have had no link for as long. In a jam, another
+    /// leader would be no nearer.
     fn unreachable(&self) -> Members {
         let ticks = 2 + self.round_trip.mean().unwrap_or(HEARTBEAT).div_duration_f32(HEARTBEAT) as u32;
+        let ticks = if self.is_jammed { ticks.max(TICKS_TO_HANG_UP) } else { ticks };
         (0..self.members.len()).filter(|&member| self.members[member].missed >= ticks).collect()
     }
 

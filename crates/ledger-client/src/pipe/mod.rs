@@ -353,8 +353,13 @@ impl<Tag> Pipe<Tag> {
             links.take_if(|it| it.witnesses.is_idle() && has_nothing && !self.client.attends(group));
             if let Some(links) = links {
                 links.review(now);
-                if links.witnesses.are_prompt() {
-                    *self.client.0.groups[group].shared.last_witnessed.lock() = Some(now);
+                let shared = &self.client.0.groups[group].shared;
+                if links.witnesses.are_jammed() {
+                    *shared.jammed_until.lock() = Some(now + 2 * HEARTBEAT);
+                    *shared.last_vouched.lock() = Some(now);
+                }
+                if links.witnesses.are_prompt() || links.witnesses.are_jammed() {
+                    *shared.last_witnessed.lock() = Some(now);
                 }
             }
         }

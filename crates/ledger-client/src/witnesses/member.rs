@@ -7,10 +7,10 @@ use tokio::time::Instant;
 use super::losses::STALL_COUNTS;
 use crate::{
     Claims,
-    budget::{Budget, PACKET_BYTES, Sent},
+    budget::{Budget, PACKET_BYTES, SLOW, Sent},
     carrier::Room,
     tally::question_id,
-    witness_protocol::{MAX_QUESTIONS, Question, Testified},
+    witness_protocol::{MAX_QUESTIONS, Question, Testified, WITNESS_KEEPALIVE},
 };
 
 /// Cargo that has been admitted leaves with its tick, within about this time.
@@ -52,6 +52,8 @@ pub(super) struct Member {
     /// Oldest first.
     overtaken: VecDeque<Overtaken>,
     pub sent_at: Instant,
+    /// When it last answered a question with claims.
+    claimed_at: Instant,
     /// When the newest question left that it has answered.
     pub answered: Instant,
     /// When its last answer came.
@@ -64,25 +66,32 @@ pub(super) struct Member {
     stalled: Option<Instant>,
     /// Until then, questions have cargo that would flood its link.
     spared_until: Instant,
+    /// The path was [`SLOW`] over the last question with claims that it answered, or it has answered none since a jam.
+    pub is_slow: bool,
+    /// Its group's path is [jammed](super::jam), so it gets one question at a time.
+    pub is_jammed: bool,
     pub budget: Budget,
     /// `None` while its carrier keeps to one link.
     pub room: Option<Room>,
 }
 
 impl Member {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(is_jammed: bool, now: Instant) -> Self {
         Self {
             is_witnessing: true,
             has_room_for_cargo: true,
             unanswered: VecDeque::new(),
             overtaken: VecDeque::new(),
             sent_at: now,
+            claimed_at: now,
             answered: now,
             heard: now,
             missed: 0,
             has_lagged: false,
             stalled: None,
             spared_until: now,
+            is_slow: is_jammed,
+            is_jammed,
             budget: Budget::new(now),
             room: None,
         }
@@ -94,7 +103,13 @@ impl Member {
     }
 
     pub fn has_room(&self, now: Instant) -> bool {
-        self.can_be_asked() && !self.budget.is_full(self.oldest(), now)
+        let is_busy = || self.unanswered.iter().any(|it| it.text.claims.count() > 0);
+        self.can_be_asked() && !self.budget.is_full(self.oldest(), now) && !(self.is_jammed && is_busy())
+    }
+
+    /// Whether its path has kept neither its last answer nor its next one waiting.
+    pub fn is_brisk(&self, now: Instant) -> bool {
+        !self.is_slow && self.oldest().is_none_or(|it| now - it.at < SLOW)
     }
 
     /// Whether a question of so many bytes would leave at once, `beside` so many others.
@@ -182,6 +197,12 @@ impl Member {
         (self.is_witnessing, self.has_room_for_cargo) =
             (answer.testimony.is_some(), answer.has_room_for_cargo);
         self.answered = self.answered.max(sent.at);
+        // A probe slips through a jam, but says that one is over if nothing else has been asked for a while.
+        if text.claims.count() > 0 || self.unanswered.is_empty() && now - self.claimed_at >= WITNESS_KEEPALIVE
+        {
+            self.is_slow = (now - sent.at).saturating_sub(answer.held) >= SLOW;
+        }
+        self.claimed_at = if text.claims.count() > 0 { now } else { self.claimed_at };
         self.budget.answered(sent, answer.held, answer.gap, now);
         let has_stalled = mem::take(&mut self.has_lagged) && self.budget.has_jumped();
         self.stalled = has_stalled.then_some(now).or(self.stalled);

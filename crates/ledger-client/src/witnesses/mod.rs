@@ -9,6 +9,7 @@
 //!
 //! Silence is counted in reviews that really ran, so a pause of this process hangs up on nobody.
 
+mod jam;
 mod losses;
 mod member;
 
@@ -22,7 +23,9 @@ use keelbox_machine::level::{Level, Levels};
 use keelbox_wire::RoundTrip;
 use tokio::time::Instant;
 
+pub(crate) use self::jam::JAMMED_PATIENCE;
 use self::{
+    jam::Jam,
     losses::{Loss, Losses},
     member::{Member, Text},
 };
@@ -75,6 +78,7 @@ pub(crate) struct Witnesses<Call> {
     offered: (usize, Instant),
     levels: Levels,
     losses: Losses,
+    jam: Jam,
     /// The ballots whose questions are to be repeated, and when a question last left.
     repeats: Vec<u64>,
     spoke: Instant,
@@ -106,6 +110,7 @@ impl<Call: Copy> Witnesses<Call> {
             offered: (0, Instant::now()),
             levels,
             losses: Losses::default(),
+            jam: Jam::new(members),
             repeats: Vec::new(),
             spoke: Instant::now(),
             actions: VecDeque::new(),
@@ -129,8 +134,18 @@ impl<Call: Copy> Witnesses<Call> {
 
     /// Whether answers are coming, but calls wait for room on the links.
     pub fn are_backed_up(&self) -> bool {
-        self.are_most(Member::can_be_asked)
-            && !self.are_most(|it| it.can_be_asked() && !it.budget.is_backed_up())
+        self.jam.is_on
+            || self.are_most(Member::can_be_asked)
+                && !self.are_most(|it| it.can_be_asked() && !it.budget.is_backed_up())
+    }
+
+    pub fn are_jammed(&self) -> bool {
+        self.jam.is_on
+    }
+
+    fn judge_jam(&mut self, now: Instant) {
+        self.jam.judge(self.are_most(|link| link.is_brisk(now)), now);
+        self.links.iter_mut().flatten().for_each(|link| link.is_jammed = self.jam.is_on);
     }
 
     /// Whether a majority can be asked, and is answering.
@@ -142,6 +157,7 @@ impl<Call: Copy> Witnesses<Call> {
     /// has `earlier` bytes of cargo, which go with it while questions may be reordered.
     pub fn take_cargo(&mut self, parcel: usize, earlier: usize, now: Instant) -> Result<(), Bare> {
         let takes_cargo = |link: &Member| link.is_prompt() && !link.is_stuck(now) && link.has_room_for_cargo;
+        Bare::Narrow.unless(!self.jam.is_on)?;
         Bare::FewWitnesses.unless(self.are_prompt())?;
         Bare::CargoLimit.unless(self.are_most(|link| link.is_prompt() && link.has_room_for_cargo))?;
         Bare::Overdue.unless(self.are_most(takes_cargo))?;
@@ -208,10 +224,10 @@ impl<Call: Copy> Witnesses<Call> {
         gaps().filter(suits_most).min().unwrap_or_default()
     }
 
-    /// At level 9 a witness would write each repeat to its disk again.
+    /// At level 9 a witness would write each repeat to its disk again. A jam loses packets because it is sent too many.
     fn loss(&self, now: Instant) -> Loss {
         let loss = self.losses.loss(now);
-        if loss > Loss::None && self.levels.allow(Level::TEN) { loss } else { Loss::None }
+        if loss > Loss::None && !self.jam.is_on && self.levels.allow(Level::TEN) { loss } else { Loss::None }
     }
 
     /// Whether the path may be losing packets.
@@ -322,7 +338,7 @@ impl<Call: Copy> Witnesses<Call> {
 
     pub fn opened(&mut self, member: usize, now: Instant) {
         self.audience.1 += 1;
-        self.links[member] = Some(Member::new(now));
+        self.links[member] = Some(Member::new(self.jam.is_on, now));
     }
 
     /// `member` will answer nothing that it has been asked so far.
@@ -338,6 +354,7 @@ impl<Call: Copy> Witnesses<Call> {
         let Some(link) = &mut self.links[member] else { return };
         let had_narrowed = link.budget.has_window();
         let (has_stalled, lost) = link.hear(&answer, now);
+        self.jam.note_answer(member, link.is_slow, now);
         let has_narrowed = link.budget.has_window();
         // The stalls that have cut its window may have passed for pauses.
         let has_stalled = has_stalled || has_narrowed && !had_narrowed && link.has_stalled_lately(now);
@@ -366,6 +383,7 @@ impl<Call: Copy> Witnesses<Call> {
 
     /// To be called every [`HEARTBEAT`]. Hands back what is late, and probes the links that are quiet.
     pub fn review(&mut self, now: Instant) {
+        self.judge_jam(now);
         self.find_losses(now);
         // The leader needs a majority too, so it is quicker only when these links are at fault. Asking it any sooner
         // would add to the load that makes the witnesses late.
@@ -390,7 +408,7 @@ impl<Call: Copy> Witnesses<Call> {
                 }
                 None => !link.is_witnessing || now - link.sent_at >= WITNESS_KEEPALIVE - HEARTBEAT,
             };
-            if link.missed >= REVIEWS_TO_HANG_UP {
+            if link.missed >= REVIEWS_TO_HANG_UP * if self.jam.is_on { JAMMED_PATIENCE } else { 1 } {
                 self.closed(member, now);
                 self.actions.push_back((member, Action::HangUp));
             } else if needs_probe {
@@ -429,7 +447,8 @@ impl<Call: Copy> Witnesses<Call> {
 
     /// Gives the rulings that one question's answers allow by now.
     fn count(&mut self, id: u64, now: Instant) {
-        let (members, answering) = (self.links.len(), self.members(|link| link.missed == 0));
+        let (members, answering) =
+            (self.links.len(), self.members(|link| link.missed == 0 || link.is_jammed));
         let ballot = self.ballots.get_mut(&id).expect("only an open question is counted");
         let to_come =
             (0..members).filter(|&it| ballot.awaited.contains(it) && answering.contains(it)).count();
