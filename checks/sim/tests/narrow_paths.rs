@@ -399,6 +399,27 @@ fn no_generation_ends_for_waiting_while_links_that_are_backed_up_deliver() {
     assert!(spell.wait(0.97) > 900, "many have waited for longer than a stall: {spell}");
 }
 
+/// B2821. What is sent before the first late answer takes longer than a stall to drain.
+#[test]
+fn a_path_that_is_jammed_at_once_costs_only_waiting_and_no_election() {
+    let mut stage = Stage::set(16);
+    let leader = stage.fleet.leader();
+    let spell = stage.run(narrow(0.08), 15_000);
+    assert_eq!(stage.fleet.leader(), leader);
+    stage.end();
+    assert!(spell.wait(0.99) > 5000 && spell.backlog < 192 << 10, "{spell}");
+}
+
+#[test]
+fn a_host_whose_jammed_path_goes_dead_still_loses_its_tenants() {
+    let mut stage = Stage::set(17);
+    stage.run(narrow(0.08), 3000);
+    stage.fleet.replicas.iter().for_each(|&replica| stage.fleet.world.net.cut(replica, stage.host));
+    stage.fleet.replicas.iter().for_each(|&replica| stage.fleet.world.net.cut(stage.host, replica));
+    stage.run(narrow(0.08), 12_000);
+    assert!(stage.generations().iter().zip(&stage.generations).all(|(now, before)| now > before));
+}
+
 #[test]
 fn one_narrow_link_has_no_backlog_and_delays_nobody() {
     let mut stage = Stage::set(4);

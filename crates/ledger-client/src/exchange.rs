@@ -24,6 +24,7 @@ use crate::{
     budget::SLOW,
     link::Event,
     outbox::{Call, MAX_SENT_OPS, Outbox},
+    pacer::Pacer,
     protocol::{Batch, FIRST_GROUP, HEARTBEAT, Lane, MAX_BATCHES, Members, Tenure, ToClient, ToReplica},
     witnesses::JAMMED_PATIENCE,
 };
@@ -101,6 +102,8 @@ pub(crate) struct Exchange {
     /// When general calls last left.
     last_sent: Instant,
     round_trip: RoundTrip,
+    /// It knows the path's own delay.
+    delays: Pacer,
     actions: VecDeque<(usize, Action)>,
 }
 
@@ -121,6 +124,7 @@ impl Exchange {
             messages: 0,
             last_sent: now,
             round_trip: RoundTrip::default(),
+            delays: Pacer::new(now),
             actions: VecDeque::new(),
         }
     }
@@ -203,11 +207,13 @@ impl Exchange {
             }
             Event::Message(ToClient::Reply { id, answers, time, held }) => {
                 self.answered(member, id, now);
+                let slow_from = self.slow_from() + held;
                 let outbox = if self.anchors.awaits(id) { &mut self.anchors } else { &mut self.general };
                 self.shared.time.note(time, outbox.sent_at(id));
-                if let Some(sent) = outbox.answer(id, answers, time, held, now) {
+                if let Some(sent) = outbox.answer(id, answers, time, slow_from, now) {
                     self.note_heard(Some(now));
                     self.round_trip.note(now - sent);
+                    self.delays.note((now - sent).saturating_sub(held), now);
                 }
                 return;
             }
@@ -218,6 +224,7 @@ impl Exchange {
                     && self.leader.is_none_or(|_| self.leads(member))
                 {
                     self.round_trip.note(now - asked);
+                    self.delays.note(now - asked, now);
                 }
                 self.answered(member, id, now);
                 if let Some((ago, time)) = serving {
@@ -246,9 +253,9 @@ impl Exchange {
         self.general.tick();
         *self.shared.round_trip.lock() = self.round_trip;
         let is_leaderless = self.leader.is_none() && !self.general.is_empty();
-        if is_leaderless || self.general.oldest_sent().is_some_and(|at| now - at >= SLOW) {
+        if is_leaderless || self.general.oldest_sent().is_some_and(|at| now - at >= self.slow_from()) {
             // The next batches take that long to show it again.
-            *self.shared.behind_until.lock() = Some(now + 2 * SLOW);
+            *self.shared.behind_until.lock() = Some(now + 2 * self.slow_from());
         }
         self.is_jammed = *self.shared.jammed_until.lock() > Some(now);
         let (late, patience) =
@@ -313,6 +320,10 @@ impl Exchange {
         let link = self.members[usize::from(self.leader?.term.member)].link.as_ref()?;
         (self.awaits_leader() && link.waiting_since.is_some() && !link.has_retried)
             .then(|| link.sent_at + self.round_trip.timeout())
+    }
+
+    fn slow_from(&self) -> Duration {
+        self.delays.base().unwrap_or_default() + SLOW
     }
 
     fn is_idle(&self) -> bool {

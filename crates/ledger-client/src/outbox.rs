@@ -4,7 +4,7 @@
 //! changes, the calls that were under way go back to the front of the queue, so the ledger always meets a chain's
 //! records in their order.
 //!
-//! The **window** is how many operations may be under way. It halves in each round trip that the path has made [`SLOW`], and
+//! The **window** is how many operations may be under way. It halves in each round trip that the path has made [slow](crate::budget::SLOW), and
 //! doubles in each other. The rest wait here, where a call whose caller leaves is never sent.
 
 use std::{collections::VecDeque, time::Duration};
@@ -16,7 +16,6 @@ use tokio::{
 
 use crate::{
     Reading,
-    budget::SLOW,
     protocol::{Answer, MAX_BATCH_OPS, MAX_BATCHES, Op},
 };
 
@@ -150,18 +149,18 @@ impl Outbox {
         ops
     }
 
-    /// Hands out a batch's answers, and returns when it was sent. `None` for a batch that was taken back. The leader has
-    /// `held` it for so long, which no window would shorten.
+    /// Hands out a batch's answers, and returns when it was sent. `None` for a batch that was taken back. If it has taken
+    /// `slow_from` or longer, the path is slow.
     pub fn answer(
         &mut self,
         id: u64,
         answers: Vec<Answer>,
         time: Reading,
-        held: Duration,
+        slow_from: Duration,
         now: Instant,
     ) -> Option<Instant> {
         let Sent { at, calls, .. } = self.sent.pop_front_if(|oldest| oldest.id == id)?;
-        let window = match (now - at).saturating_sub(held) >= SLOW {
+        let window = match now - at >= slow_from {
             true => self.window.min(self.sent_ops).saturating_sub(calls.len().div_ceil(2)),
             false => self.window + calls.len(),
         };
@@ -198,7 +197,7 @@ impl Outbox {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::protocol::Read;
+    use crate::{budget::SLOW, protocol::Read};
 
     fn call(outbox: &mut Outbox, count: usize) -> Vec<oneshot::Receiver<Answer>> {
         let one = |_| {
@@ -210,19 +209,18 @@ mod tests {
     }
 
     /// Sends one batch, and answers it. Returns its size.
-    fn round_trip(outbox: &mut Outbox, on_the_path: Duration, held: Duration) -> usize {
+    fn round_trip(outbox: &mut Outbox, taking: Duration) -> usize {
         let now = Instant::now();
         let count = outbox.next_batch(1, now).len();
-        outbox.answer(1, vec![Answer::Flag(true); count], Reading::UNKNOWN, held, now + on_the_path + held);
+        outbox.answer(1, vec![Answer::Flag(true); count], Reading::UNKNOWN, SLOW, now + taking);
         count
     }
 
     #[test]
-    fn the_window_follows_the_path_and_not_the_leaders_work() {
+    fn the_window_halves_in_a_slow_round_trip_and_doubles_in_any_other() {
         let mut outbox = Outbox::new(MAX_SENT_OPS);
         let _callers = call(&mut outbox, 10_000);
-        let sizes =
-            [SLOW, SLOW, SLOW, SLOW / 2, SLOW / 2, SLOW].map(|it| round_trip(&mut outbox, it, 4 * SLOW));
+        let sizes = [SLOW, SLOW, SLOW, SLOW / 2, SLOW / 2, SLOW].map(|it| round_trip(&mut outbox, it));
         assert_eq!(sizes, [1024, 512, 256, 128, 256, 512]);
     }
 
@@ -231,17 +229,13 @@ mod tests {
     fn on_a_slow_path_calls_whose_callers_leave_are_never_sent() {
         let mut outbox = Outbox::new(MAX_SENT_OPS);
         let _first = call(&mut outbox, 1);
-        round_trip(&mut outbox, SLOW, Duration::ZERO);
+        round_trip(&mut outbox, SLOW);
         let callers = call(&mut outbox, 1000);
-        assert_eq!(round_trip(&mut outbox, SLOW, Duration::ZERO), LEAST_WINDOW);
+        assert_eq!(round_trip(&mut outbox, SLOW), LEAST_WINDOW);
         drop(callers);
         outbox.tick();
         let _later = call(&mut outbox, 100);
-        assert_eq!(
-            round_trip(&mut outbox, SLOW, Duration::ZERO),
-            100,
-            "a lane that has rested starts afresh"
-        );
+        assert_eq!(round_trip(&mut outbox, SLOW), 100, "a lane that has rested starts afresh");
         assert!(outbox.is_empty());
     }
 }

@@ -24,7 +24,7 @@ use self::rise::Rise;
 use crate::pacer::Pacer;
 
 pub(crate) const PACKET_BYTES: usize = 1400;
-/// A message that the path has taken so long over has waited in a queue, since no ledger is that far away.
+/// A path is **slow** with a queue of this length, which neither jitter nor a lost packet or two explain.
 pub(crate) const SLOW: Duration = Duration::from_millis(500);
 /// With less than this unanswered, a delay is not of the sender's making.
 const LIGHT_BYTES: usize = 4 * PACKET_BYTES;
@@ -120,6 +120,11 @@ impl Budget {
             lapsed,
             alone,
         }
+    }
+
+    /// The delay from which on its path is [`SLOW`].
+    pub fn slow_from(&self) -> Duration {
+        self.pacer.base().unwrap_or_default() + SLOW
     }
 
     fn round(&self) -> Duration {

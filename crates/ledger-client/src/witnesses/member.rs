@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use super::losses::STALL_COUNTS;
 use crate::{
     Claims,
-    budget::{Budget, PACKET_BYTES, SLOW, Sent},
+    budget::{Budget, PACKET_BYTES, Sent},
     carrier::Room,
     tally::question_id,
     witness_protocol::{MAX_QUESTIONS, Question, Testified, WITNESS_KEEPALIVE},
@@ -66,7 +66,7 @@ pub(super) struct Member {
     stalled: Option<Instant>,
     /// Until then, questions have cargo that would flood its link.
     spared_until: Instant,
-    /// The path was [`SLOW`] over the last question with claims that it answered, or it has answered none since a jam.
+    /// The path was [slow](crate::budget::SLOW) over the last question with claims that it answered, or it has answered none since a jam.
     pub is_slow: bool,
     /// Its group's path is [jammed](super::jam), so it gets one question at a time.
     pub is_jammed: bool,
@@ -109,7 +109,7 @@ impl Member {
 
     /// Whether its path has kept neither its last answer nor its next one waiting.
     pub fn is_brisk(&self, now: Instant) -> bool {
-        !self.is_slow && self.oldest().is_none_or(|it| now - it.at < SLOW)
+        !self.is_slow && self.oldest().is_none_or(|it| now - it.at < self.budget.slow_from())
     }
 
     /// Whether a question of so many bytes would leave at once, `beside` so many others.
@@ -200,7 +200,7 @@ impl Member {
         // A probe slips through a jam, but says that one is over if nothing else has been asked for a while.
         if text.claims.count() > 0 || self.unanswered.is_empty() && now - self.claimed_at >= WITNESS_KEEPALIVE
         {
-            self.is_slow = (now - sent.at).saturating_sub(answer.held) >= SLOW;
+            self.is_slow = (now - sent.at).saturating_sub(answer.held) >= self.budget.slow_from();
         }
         self.claimed_at = if text.claims.count() > 0 { now } else { self.claimed_at };
         self.budget.answered(sent, answer.held, answer.gap, now);
