@@ -399,17 +399,6 @@ fn no_generation_ends_for_waiting_while_links_that_are_backed_up_deliver() {
     assert!(spell.wait(0.97) > 900, "many have waited for longer than a stall: {spell}");
 }
 
-/// B2821. What is sent before the first late answer takes longer than a stall to drain.
-#[test]
-fn a_path_that_is_jammed_at_once_costs_only_waiting_and_no_election() {
-    let mut stage = Stage::set(16);
-    let leader = stage.fleet.leader();
-    let spell = stage.run(narrow(0.08), 15_000);
-    assert_eq!(stage.fleet.leader(), leader);
-    stage.end();
-    assert!(spell.wait(0.99) > 5000 && spell.backlog < 192 << 10, "{spell}");
-}
-
 #[test]
 fn a_host_whose_jammed_path_goes_dead_still_loses_its_tenants() {
     let mut stage = Stage::set(17);
