@@ -26,7 +26,8 @@ struct Claim {
     volume: VolumeId,
     bytes: u64,
     connection: Weak<Claims>,
-    /// When that ended.
+    /// When that began, and ended.
+    since: Instant,
     left: Option<Instant>,
 }
 
@@ -67,8 +68,19 @@ impl Claims {
 
     fn put(self: &Arc<Self>, all: &mut Vec<Claim>, volume: VolumeId, bytes: u64) {
         let (tenant, connection) = (self.tenant, Arc::downgrade(self));
-        all.retain(|it| (it.tenant, it.volume) != (tenant, volume));
-        all.extend((bytes > 0).then_some(Claim { tenant, volume, bytes, connection, left: None }));
+        let is_its = |it: &Claim| (it.tenant, it.volume) == (tenant, volume);
+        // A connection that its run has given up may still be delivering what it said before.
+        if !all.iter().any(|it| is_its(it) && it.since > self.began) {
+            all.retain(|it| !is_its(it));
+            all.extend((bytes > 0).then_some(Claim {
+                tenant,
+                volume,
+                bytes,
+                connection,
+                since: self.began,
+                left: None,
+            }));
+        }
     }
 
     fn standing(&self) -> MutexGuard<'_, Vec<Claim>> {

@@ -1,7 +1,8 @@
 //! Room that the owner sets aside for one call, beyond the volume's share.
 //!
 //! A run's calls claim in turn. From a claim until its call is admitted, other calls must leave that room free, or the verdict
-//! would be out of date by the time that it came.
+//! would be out of date by the time that it came. A volume that is alone waits for no verdict, so that it can write while it is
+//! cut off. It tells the owner what it has taken, for the volumes that open later.
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use keelbox_volume::protocol::Verdict;
 use rustix::io::Errno;
 use tokio::{sync::MutexGuard, time::sleep};
 
-use super::{State, Volume};
+use super::{State, Volume, store::Store};
 
 /// How often the owner is told how much of a claim is still needed.
 const REPORT_PERIOD: Duration = Duration::from_millis(100);
@@ -47,8 +48,7 @@ impl Drop for Turn<'_> {
         let store = &mut self.volume.shared.state.lock().store;
         // One that was given up unanswered may have been granted too.
         if std::mem::take(&mut store.claims.asked_bytes) > 0 {
-            store.claims.standing += 1;
-            self.volume.shared.runtime.spawn(self.volume.clone().see_claim_through(store.promises.made()));
+            self.volume.let_claim_stand(store);
         }
         if store.claims.is_report_due {
             self.volume.shared.has_news.notify_one();
@@ -57,6 +57,20 @@ impl Drop for Turn<'_> {
 }
 
 impl Volume {
+    /// After each run of a call.
+    pub(super) fn announce_room_taken_alone(&self, store: &mut Store) {
+        if std::mem::take(&mut store.claims.is_taken_alone) {
+            self.let_claim_stand(store);
+            store.claims.is_report_due = true;
+            self.shared.has_news.notify_one();
+        }
+    }
+
+    fn let_claim_stand(&self, store: &mut Store) {
+        store.claims.standing += 1;
+        self.shared.runtime.spawn(self.clone().see_claim_through(store.promises.made()));
+    }
+
     /// Keeps the room until the writes that had been `admitted` by then are anchored.
     async fn see_claim_through(self, admitted: u64) {
         let shared = &self.shared;

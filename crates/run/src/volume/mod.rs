@@ -288,6 +288,7 @@ impl Volume {
                 tree.store.claims.granted_bytes = turn.as_ref().map(|it| it.bytes);
                 let result = body(tree);
                 tree.store.claims.granted_bytes = None;
+                self.announce_room_taken_alone(tree.store);
                 result
             };
             match self.shared.attempt(with_claim) {

@@ -106,6 +106,8 @@ pub(super) struct Claims {
     pub granted_bytes: Option<u64>,
     /// Those whose calls have been admitted, and are not anchored.
     pub standing: usize,
+    /// The call that is being run has had a large write admitted with no verdict, as the volume is alone.
+    pub is_taken_alone: bool,
     pub is_report_due: bool,
 }
 
@@ -293,6 +295,8 @@ impl Store {
             Writing::More => self.admit(bytes),
         }?;
         self.promises.make(thread, file, batch::growth(bytes), writing == Writing::Again);
+        self.claims.is_taken_alone |=
+            writing != Writing::Again && self.is_large(bytes) && self.claims.granted_bytes.is_none();
         Ok(())
     }
 
@@ -308,6 +312,11 @@ impl Store {
         }
     }
 
+    /// Nothing paces a write that has been admitted, so other volumes must know of a large one.
+    fn is_large(&self, new_bytes: usize) -> bool {
+        new_bytes as u64 > LEAST_PACED_BYTES && self.room.new_bytes < AMPLE_BYTES && self.may_ask_more
+    }
+
     /// Each anchor renews the room for rewrites, and gives back what they had held. So they only make a call wait.
     fn require_room(&self, bytes: usize, is_rewrite: bool) -> Result<(), Stop> {
         let (room_bytes, lasting_bytes, passing_bytes) = match is_rewrite {
@@ -317,12 +326,10 @@ impl Store {
         let needed_bytes = batch::growth(bytes) + lasting_bytes;
         let passing_bytes = passing_bytes + self.promises.moving_bytes(true) + self.growth_bytes;
         let passing_bytes = passing_bytes + if is_rewrite { 0 } else { self.claims.asked_bytes };
-        // Nothing paces a write that has been admitted, so other volumes must know of a large one beforehand.
-        let is_large = bytes as u64 > LEAST_PACED_BYTES && !is_rewrite && room_bytes < AMPLE_BYTES;
-        let is_large = is_large && self.room.is_shared;
+        let must_ask = !is_rewrite && self.is_large(bytes) && self.room.is_shared;
         match () {
             () if bytes == 0 || Some(needed_bytes) <= self.claims.granted_bytes => Ok(()),
-            () if needed_bytes > room_bytes || is_large && self.may_ask_more => {
+            () if needed_bytes > room_bytes || must_ask => {
                 Err(Stop::NoRoom { needed_bytes: Some(needed_bytes) })
             }
             () if needed_bytes + passing_bytes > room_bytes => Err(Stop::NoRoom { needed_bytes: None }),
