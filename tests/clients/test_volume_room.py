@@ -526,6 +526,30 @@ for number in range(200):
     assert runner.output(python(work + show)) == runner.output(python(show))
 
 
+@pytest.mark.bug("B3610")
+@pytest.mark.parametrize(
+    "change",
+    [
+        "os.utime(file := os.open(name, os.O_WRONLY), ns=(0, number)), os.close(file)",
+        "os.write(file := os.open(name, os.O_WRONLY | os.O_APPEND), b'y'), os.close(file)",
+        "os.utime(name, ns=(0, number))",
+        "os.chmod(name, 0o600)",
+    ],
+    ids=["dated", "appended", "dated by name", "mode"],
+)
+def test_times_that_change_just_after_a_close_are_kept(runner: Runner, change: str) -> None:
+    """Each output starts a collection, which reads the closed file's times as they change."""
+    work = f"""
+import os, time
+for number in range(1000):
+    os.write(file := os.open(name := str(number), os.O_WRONLY | os.O_CREAT), b'x'), os.close(file)
+    os.write(1, b' '), time.sleep(number % 50 / 30_000)
+    {change}
+"""
+    show = "import os; print([(it.st_mtime_ns, it.st_ctime_ns) for it in map(os.stat, sorted(os.listdir()))])"
+    assert runner.output(python(work + show)).split() == runner.output(python(show)).split()
+
+
 @pytest.mark.bug("B3057")
 def test_an_overdraft_of_room_that_was_given_stops_no_rewrite(labs: Labs) -> None:
     lab = labs.start()
@@ -634,7 +658,7 @@ print(next((number for number in range(500) if not fits(save, number)), 500))
     assert int(runner.output(python(AT_THE_QUOTA + source))) < 100
 
 
-@pytest.mark.bug("B3430", open="a volume was lost")
+@pytest.mark.bug("B3430")
 def test_a_later_run_does_not_get_the_room_of_a_lone_runs_large_write(labs: Labs) -> None:
     lab = labs.start(hosts=1)
     [tenant], slow = lab.tenants, proxied(lab, up=MIB // 2)

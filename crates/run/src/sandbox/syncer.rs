@@ -73,9 +73,10 @@ pub enum Order {
         end: u64,
         peeks: bool,
     },
-    /// Gives the times that the kernel has for a file.
+    /// Gives the times that the kernel has for a file. If it `waits`, any call that was setting them has returned by then.
     Times {
         alias: u64,
+        waits: bool,
     },
     /// Reads through the page cache.
     Read {
@@ -116,8 +117,8 @@ impl Syncer {
     }
 
     /// When a file was modified and changed. `None` if the alias has lapsed.
-    pub fn times(&self, alias: u64) -> io::Result<Option<[Stamp; 2]>> {
-        decode(self.answer(&Order::Times { alias })?)
+    pub fn times(&self, alias: u64, waits: bool) -> io::Result<Option<[Stamp; 2]>> {
+        decode(self.answer(&Order::Times { alias, waits })?)
     }
 
     fn answer(&self, order: &Order) -> io::Result<Answer> {
@@ -226,11 +227,17 @@ impl Keeper {
             Order::WriteBack { inode, alias, start, end, peeks } => {
                 self.with_file(inode, alias, |file| encode(&write_back::write_back(file, start..end, peeks)?))
             }
-            Order::Times { alias } => {
-                let Some(file) = open(alias, OFlags::PATH | OFlags::CLOEXEC)? else { return Ok(None) };
-                let it = std::fs::File::from(file).metadata()?;
-                let times = [(it.mtime(), it.mtime_nsec() as u32), (it.ctime(), it.ctime_nsec() as u32)];
-                encode(&times)
+            Order::Times { alias, waits } => {
+                let flags = if waits { NEITHER } else { OFlags::PATH | OFlags::CLOEXEC };
+                let Some(file) = open(alias, flags)?.map(std::fs::File::from) else { return Ok(None) };
+                // A sync waits for the file's lock.
+                let synced = if waits { sync(|| file.sync_data()) } else { Ok(()) };
+                let it = synced.and_then(|()| file.metadata());
+                if waits {
+                    close_later(file)?;
+                }
+                let it = it?;
+                encode(&[(it.mtime(), it.mtime_nsec() as u32), (it.ctime(), it.ctime_nsec() as u32)])
             }
             Order::Read { alias, start, end } => {
                 let Some(file) = open(alias, OFlags::RDONLY | OFlags::CLOEXEC)? else { return Ok(None) };

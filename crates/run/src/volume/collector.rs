@@ -203,26 +203,43 @@ impl Volume {
 
     /// Stores the times that the kernel has not sent.
     fn date(&self, syncer: &Syncer) -> io::Result<()> {
-        let state = &self.shared.state;
-        let undated = state.lock().mounted.handles.undated.clone();
-        for (inode, written) in undated {
-            let alias = state.lock().mounted.handles.alias(inode);
-            let Some(times) = syncer.times(alias)? else { continue };
-            let [modified, changed] = times.map(|(seconds, nanoseconds)| Time { seconds, nanoseconds });
-            let set =
-                SetInode { modified: Some(Some(modified)), changed: Some(changed), ..SetInode::default() };
-            self.shared.runtime.block_on(self.call(|tree: &mut Tree| {
-                // Times that have come meanwhile may be newer.
-                if tree.mounted.handles.undated.get(&inode) == Some(&written) {
-                    let stored = tree.inode(inode)?;
-                    if (stored.modified, stored.changed) != (modified, changed) {
-                        tree.set_inode(inode, set)?;
-                    }
-                    tree.mounted.handles.undated.remove(&inode);
-                }
-                Ok(())
-            }))?;
-        }
+        let undated = self.shared.state.lock().mounted.handles.undated.clone();
+        undated.into_iter().try_for_each(|(inode, note)| self.date_file(syncer, inode, note))
+    }
+
+    fn date_file(&self, syncer: &Syncer, inode: u64, note: u64) -> io::Result<()> {
+        let look = |waits| {
+            let alias = self.shared.state.lock().mounted.handles.alias(inode);
+            let times = syncer.times(alias, waits)?;
+            io::Result::Ok(times.map(|it| it.map(|(seconds, nanoseconds)| Time { seconds, nanoseconds })))
+        };
+        let Some([modified, _]) = look(false)? else { return Ok(()) };
+        let differing = self.shared.runtime.block_on(self.call(|tree: &mut Tree| {
+            let Some(&last) = tree.mounted.handles.undated.get(&inode) else { return Ok(None) };
+            let stored = tree.inode(inode)?;
+            if stored.modified == modified && last == note {
+                tree.mounted.handles.undated.remove(&inode);
+            }
+            Ok((stored.modified != modified).then_some(stored))
+        }))?;
+        // The kernel takes a time that a program sets only once we have answered, so what it showed may be the older.
+        let Some(before) = differing else { return Ok(()) };
+        let Some([modified, changed]) = look(true)? else { return Ok(()) };
+        self.shared.runtime.block_on(self.call(|tree: &mut Tree| {
+            // Times that have come meanwhile are newer.
+            let Some(&last) = tree.mounted.handles.undated.get(&inode) else { return Ok(()) };
+            let stored = tree.inode(inode)?;
+            let is_untouched = (stored.modified, stored.changed) == (before.modified, before.changed);
+            if last == note || is_untouched {
+                let changed = Some(if is_untouched { changed } else { stored.changed });
+                tree.set_inode(
+                    inode,
+                    SetInode { modified: Some(Some(modified)), changed, ..SetInode::default() },
+                )?;
+                tree.mounted.handles.undated.extend((last != note).then_some((inode, last)));
+            }
+            Ok(())
+        }))?;
         Ok(())
     }
 
@@ -240,7 +257,7 @@ impl Volume {
             // It fails if the file has gone, or the volume.
             let _ = self.shared.runtime.block_on(self.call(|tree: &mut Tree| {
                 if tree.inode(inode)?.modified != (Time { seconds, nanoseconds }) {
-                    tree.mounted.handles.undated.entry(inode).or_default();
+                    tree.mounted.handles.note_undated(inode);
                 }
                 Ok(())
             }));

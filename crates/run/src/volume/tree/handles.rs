@@ -8,7 +8,7 @@ use std::{
     ops::Range,
 };
 
-use super::{edges::Edges, format::Time, holes::Holes};
+use super::{edges::Edges, holes::Holes};
 
 /// So few deleted files, of so many bytes together, are within what the count of room may be off by anyway.
 const FEW_UNLINKED: usize = 16;
@@ -48,9 +48,10 @@ pub struct Handles {
     /// Names that one lookup behind the back door will find, and their inodes.
     pub(super) aliases: HashMap<u64, u64>,
     last_alias: u64,
-    /// Files whose bytes changed at this time, with no word from the kernel of their times since. It never sends those
-    /// again if the process that was to send them is killed.
-    pub undated: BTreeMap<u64, Time>,
+    /// Files whose bytes may have changed, with no word from the kernel of their times since. It never sends those again if
+    /// the process that was to send them is killed. Each has the number of the last note of that.
+    pub undated: BTreeMap<u64, u64>,
+    notes: u64,
     pub edges: Edges,
 }
 
@@ -102,7 +103,7 @@ impl Handles {
             file.handles -= 1;
             file.mappable_handles -= u64::from(access == Access::Both);
             if file.handles == 0 {
-                self.undated.entry(number).or_default();
+                self.note_undated(number);
                 self.writable.remove(&number);
             }
         } else if access == Access::Read
@@ -113,6 +114,11 @@ impl Handles {
                 self.readers.remove(&number);
             }
         }
+    }
+
+    pub fn note_undated(&mut self, number: u64) {
+        self.notes += 1;
+        self.undated.insert(number, self.notes);
     }
 
     /// The kernel has no more of the file.

@@ -177,7 +177,7 @@ impl Tree<'_> {
     /// Stores an inode whose bytes have changed. The kernel keeps its times, and sends them if they have moved.
     fn store_written(&mut self, number: u64, inode: &Inode) {
         if inode.modified != self.now() {
-            self.mounted.handles.undated.insert(number, self.now());
+            self.mounted.handles.note_undated(number);
         }
         self.store_inode(number, inode);
     }
