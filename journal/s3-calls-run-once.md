@@ -50,7 +50,7 @@ The list is from their sources. botocore calls `uuid.uuid4()`, which reads the s
 `rand.Reader`. Neither of those runtimes forks. A program that replaces its generator, or a machine that is cloned with its memory, is left to the second check.
 
 A higher number always fits, whatever its date. At first a lower one with a later date never did, on the guess that a clock is seldom corrected. But a host can set the JavaScript SDK's clock back at will ([B3280](bugs/B3280-a-held-attempt-passed-for-a-new-call.md)).
-So that test is kept only for botocore, which signs by the system's clock. If that steps back between a held attempt and the one that ran, the held one can still pass for a new call.
+That test was then kept only for botocore, which signs by the system's clock. But a host can step that back too ([B3600](bugs/B3600-a-clock-step-let-a-held-attempt-run.md)), so it is gone.
 The same number with an earlier date was taken for a new call too, until a client turned up that [does not count its attempts](bugs/B3402-a-held-attempt-of-the-crt-client-ran.md). Now only a later request can be another call's.
 
 ## An attempt that outlives its entry

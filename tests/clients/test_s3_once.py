@@ -179,16 +179,26 @@ def test_forked_pyarrow_jobs_each_take_effect(fleet: Fleet, tenant: Tenant) -> N
 def test_a_new_call_runs_though_it_has_an_earlier_ones_id(fleet: Fleet, tenant: Tenant, agent: str) -> None:
     store = Store.with_bucket(fleet, tenant)
     # A second attempt whose first was lost fits the earlier call, so only its library tells them apart.
-    for attempt, body in [(2, b"same"), (2, b"same"), (1, b"same"), (1, b"other"), (2, b"other")]:
+    # So does a first attempt after a second, which may have been held while its clock was set back.
+    number = 2 if agent == BOTO3 else 1
+    for attempt, body in [(2, b"same"), (2, b"same"), (number, b"same"), (number, b"other"), (3, b"other")]:
         assert store.send_signed("PUT", f"/{BUCKET}/key", naming(agent, attempt), body)[0] == 200
-        is_repeat = (agent, attempt, body) == (BOTO3, 2, b"other")
+        is_repeat = (agent, attempt, body) == (BOTO3, 3, b"other")
         assert store.get("key") == (b"between" if is_repeat else body)
         store.put("key", b"between")
         time.sleep(1.01 - time.time() % 1)
 
 
 @pytest.mark.bug("B3280")
-@pytest.mark.parametrize("agent", ["aws-sdk-js/3.900.0", "aws-sdk-go-v2/1.39.0", "rclone/v1.71.0"])
+@pytest.mark.parametrize(
+    "agent",
+    [
+        "aws-sdk-js/3.900.0",
+        "aws-sdk-go-v2/1.39.0",
+        "rclone/v1.71.0",
+        pytest.param(BOTO3, marks=pytest.mark.bug("B3600")),
+    ],
+)
 def test_a_held_attempt_changes_nothing_though_its_sdk_has_set_its_clock_back(
     fleet: Fleet, tenant: Tenant, monkeypatch: pytest.MonkeyPatch, agent: str
 ) -> None:

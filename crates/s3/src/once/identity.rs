@@ -3,48 +3,37 @@
 //! A new call that passes for a repeat is acknowledged and never run, which is worse than a repeat that runs again. So an id counts
 //! only from a library whose ids are known to be unique, and even then only if the attempts' numbers and dates fit one call.
 
-use std::cmp::Ordering;
-
 use serde::{Deserialize, Serialize};
 
 /// These ask the system for each id's randomness, or cannot fork. The SDKs for C++ and Rust keep a generator that a fork copies.
-const UNIQUE_IDS: [(&str, Dates); 6] = [
-    ("boto3", Dates::InOrder),
-    ("botocore", Dates::InOrder),
-    ("aws-cli", Dates::InOrder),
-    ("aws-sdk-js", Dates::Corrected),
-    ("aws-sdk-go-v2", Dates::Corrected),
-    ("rclone", Dates::Corrected),
-];
+const UNIQUE_IDS: [&str; 6] = ["boto3", "botocore", "aws-cli", "aws-sdk-js", "aws-sdk-go-v2", "rclone"];
 const ANY_SDK: &str = "aws-sdk-";
 /// The AWS Common Runtime adds this to the agent of the library whose requests it sends.
 const CRT: &str = "CRTS3NativeClient";
 
-/// How a library dates a call's attempts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Dates {
-    InOrder,
-    /// It sets its clock by the answers, so a host that delays one can have a later attempt dated earlier.
-    Corrected,
-    /// It signs one request afresh for each attempt, so all have one number.
-    Unnumbered,
+/// How a library numbers a call's attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Numbers {
+    Rising,
+    /// It signs one request afresh for each attempt.
+    AllAlike,
 }
 
 /// `None` unless a request with these `User-Agent` and `x-amz-user-agent` headers has an id that no other call has.
-pub fn known_library<'a>(agents: impl IntoIterator<Item = &'a str>) -> Option<Dates> {
+pub fn known_library<'a>(agents: impl IntoIterator<Item = &'a str>) -> Option<Numbers> {
     let products = agents.into_iter().flat_map(str::split_ascii_whitespace);
-    let (mut found, mut sender) = (None, Dates::InOrder);
+    let (mut is_known, mut numbers) = (false, Numbers::Rising);
     for (name, _) in products.filter_map(|product| product.split_once('/')) {
-        if let Some((_, dates)) = UNIQUE_IDS.iter().find(|(known, _)| name.eq_ignore_ascii_case(known)) {
-            found = found.max(Some(*dates));
+        if UNIQUE_IDS.iter().any(|known| name.eq_ignore_ascii_case(known)) {
+            is_known = true;
         } else if name == CRT {
-            sender = Dates::Unnumbered;
+            numbers = Numbers::AllAlike;
         } else if name.starts_with(ANY_SDK) {
             // An application may add any name to its SDK's.
             return None;
         }
     }
-    found.map(|dates| dates.max(sender))
+    is_known.then_some(numbers)
 }
 
 /// Which of its call's attempts a request says that it is.
@@ -67,13 +56,9 @@ impl Ordinal {
     ///
     /// One that was signed no later always can, however its client counts. A held attempt is such a one. Were it another call's,
     /// with the same target and body, it would overlap the one that ran, and could have taken effect right beside it.
-    pub fn fits(self, ran: Self, dates: Dates) -> bool {
-        self.signed <= ran.signed
-            || match self.number.cmp(&ran.number) {
-                Ordering::Less => dates != Dates::InOrder,
-                Ordering::Equal => dates == Dates::Unnumbered,
-                Ordering::Greater => true,
-            }
+    /// So can one with another number, whatever its date, since any client's clock may be set back.
+    pub fn fits(self, ran: Self, numbers: Numbers) -> bool {
+        self.signed <= ran.signed || self.number != ran.number || numbers == Numbers::AllAlike
     }
 }
 
@@ -103,11 +88,11 @@ mod tests {
     }
 
     #[test]
-    fn only_a_later_request_can_be_another_calls() {
+    fn only_a_later_request_with_the_same_number_can_be_another_calls() {
         let ran = Ordinal::new("ttl=20270110T140000Z; attempt=2; max=5", 100);
         let fits =
-            |request| [99, 100, 101].map(|signed| Ordinal::new(request, signed).fits(ran, Dates::InOrder));
-        assert_eq!(fits("attempt=1"), [true, true, false]);
+            |request| [99, 100, 101].map(|signed| Ordinal::new(request, signed).fits(ran, Numbers::Rising));
+        assert_eq!(fits("attempt=1"), [true; 3]);
         assert_eq!(fits("attempt=2; max=5"), [true, true, false]);
         assert_eq!(fits("attempt=3; max=5"), [true; 3]);
     }

@@ -26,7 +26,7 @@ use keelbox_enclave::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use self::identity::{Dates, Ordinal, known_library};
+use self::identity::{Numbers, Ordinal, known_library};
 use crate::{
     error::{Result, refuse, unavailable},
     object::{decode_label, encode_label},
@@ -57,7 +57,7 @@ pub struct Attempt {
     /// The start of its body's MD5, or zeros if it has no use for a body.
     body: [u8; 8],
     ordinal: Ordinal,
-    dates: Dates,
+    numbers: Numbers,
     /// How long its body lets it begin after its signature's end.
     grace: Duration,
     /// Until then it would find an entry that any attempt of its call has stored.
@@ -97,7 +97,7 @@ impl Attempt {
         let Validity::SentAt(signed) = validity else { return None };
         let header = |name| request.header(name).ok().flatten().filter(|value| !value.is_empty());
         let id = header("amz-sdk-invocation-id").filter(|_| !request.method.is_safe())?;
-        let dates = known_library(["user-agent", "x-amz-user-agent"].into_iter().filter_map(header))?;
+        let numbers = known_library(["user-agent", "x-amz-user-agent"].into_iter().filter_map(header))?;
         let call =
             (id, request.method.as_str(), &request.path, &request.parameters, header("x-amz-copy-source"));
         let hash = digest::digest(&digest::SHA256, &encode_label(&call));
@@ -105,7 +105,7 @@ impl Attempt {
             key: *hash.as_ref().first_chunk().expect("a hash has 32 bytes"),
             body: [0; 8],
             ordinal: Ordinal::new(header("amz-sdk-request").unwrap_or_default(), signed.as_secs()),
-            dates,
+            numbers,
             grace: Duration::ZERO,
             horizon: validity.end(),
             looked: began,
@@ -145,7 +145,8 @@ impl Attempt {
 
     /// What is `stored` under its key, unless that is of another call with the same id.
     fn own<T: Answer>(&self, stored: &[u8]) -> Result<Option<(Option<Ordinal>, Entry<T>)>> {
-        Ok(Some(decode(stored)?).filter(|(ran, _)| ran.is_none_or(|ran| self.ordinal.fits(ran, self.dates))))
+        Ok(Some(decode(stored)?)
+            .filter(|(ran, _)| ran.is_none_or(|ran| self.ordinal.fits(ran, self.numbers))))
     }
 
     /// The answer of the attempt that has succeeded, if what is `stored` says that one has.

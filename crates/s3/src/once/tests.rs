@@ -17,7 +17,7 @@ fn attempt(call: u64, signed: LedgerTime) -> Attempt {
         key,
         body: [0; 8],
         ordinal,
-        dates: Dates::InOrder,
+        numbers: Numbers::Rising,
         grace: Duration::ZERO,
         horizon,
         looked: signed,
