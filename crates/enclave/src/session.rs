@@ -162,6 +162,12 @@ impl Session {
         matches!(*self.tenant.0.phase.borrow(), Phase::Elsewhere | Phase::Stopped)
     }
 
+    /// Whether this host should have neighbours, and has heard none for so long.
+    pub fn is_host_alone_for(&self, span: std::time::Duration) -> bool {
+        let env = &self.tenant.0.env;
+        env.copies > 1 && !env.mirrors.has_heard_any_within(span)
+    }
+
     /// Cancelled when the session ends. Unlike a clone of the session, it takes none of the tenant's seats.
     pub fn ending(&self) -> tokio_util::sync::CancellationToken {
         self.pass.closed.child_token()

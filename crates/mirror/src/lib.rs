@@ -237,6 +237,10 @@ impl Mirrors {
         self.holder.count()
     }
 
+    pub fn has_heard_any_within(&self, span: Duration) -> bool {
+        self.pairs.has_heard_any_within(span)
+    }
+
     /// Heads that mirrors have shown since the last call, each newer than a generation that this host ships.
     pub fn successors(&self) -> Vec<Head> {
         std::mem::take(&mut self.host.successors.lock())

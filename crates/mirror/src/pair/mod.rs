@@ -112,6 +112,10 @@ impl Pairs {
         links.iter().for_each(|link| link.outbox.send_batch(linger));
     }
 
+    pub fn has_heard_any_within(&self, span: Duration) -> bool {
+        self.links.lock().iter().any(|link| link.last_heard().elapsed() < span)
+    }
+
     /// Sends a heartbeat on every link.
     pub fn beat(&self, news: Bytes) {
         *self.news.lock() = Some(news.clone());

@@ -53,7 +53,7 @@ pub struct Mail {
     behind_since: Option<Instant>,
     presence: Presence,
     is_in_locker: bool,
-    _lookout: Lookout,
+    lookout: Lookout,
 }
 
 /// Any client can count the subscribers, and a program may have left because of an early answer. So its subscriptions stand
@@ -118,7 +118,7 @@ impl Runner {
                 leaving_since: None,
                 behind_since: None,
                 is_in_locker: false,
-                _lookout: stay.lookout(session),
+                lookout: stay.lookout(session),
             })
         });
         let changes = batch.subscriptions();
@@ -200,6 +200,7 @@ impl Runner {
             more => means.charge.resize_or_claim(means.charge.bytes() + more).is_ok(),
         };
         let contents = mail.subscriber.mailbox.look(context).filter(has_room);
+        let contents = contents.filter(|it| it.bytes > 0 || !mail.lookout.is_blind(context));
         let ahead_bytes = self.gate.mail_bytes + means.unsent_bytes;
         let Some(contents) = contents.filter(|it| !mail.is_in_the_way(it.bytes, ahead_bytes, means)) else {
             self.mail = None;

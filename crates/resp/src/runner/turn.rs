@@ -47,7 +47,9 @@ impl Runner {
     /// Says whether its turn has just come.
     pub(super) fn await_turn(&mut self, context: &mut Context, means: &mut Means) -> bool {
         let Some(waiter) = self.waiter.as_mut().filter(|_| self.queue.is_empty()) else { return false };
-        let has_come = waiter.woken.is_none() && waiter.standing.has_turn(context);
+        // Its next attempt then finds the owner, or waits for one as any request does.
+        let mut is_blind = || waiter.lookout.take_if(|it| it.is_blind(context)).is_some();
+        let has_come = waiter.woken.is_none() && (is_blind() || waiter.standing.has_turn(context));
         if has_come {
             waiter.woken = Some(means.clock.now);
             self.gate.push(Answer::Woken, false);

@@ -3,20 +3,19 @@
 pub mod hub;
 pub mod lines;
 mod lockers;
+mod lookout;
 pub mod mailbox;
 pub mod roll;
 mod scripts;
 
-use std::{
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use keelbox_enclave::Session;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tokio_util::task::{AbortOnDropHandle, task_tracker::TaskTrackerToken};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
+pub use self::lookout::Lookout;
 use self::{
     hub::{Hub, Subscriber},
     lines::Lines,
@@ -28,7 +27,6 @@ use crate::runner::Watching;
 /// For how long an owner keeps things for a client that is on its way. A client finds it within a few seconds, even from an
 /// owner that has hung or been replaced unawares.
 const ARRIVAL_LIMIT: Duration = Duration::from_secs(15);
-const LOOKOUT_PAUSE: Duration = Duration::from_secs(2);
 
 /// Bounds what all of a host's stays keep beyond their clients' requests.
 pub struct Budgets {
@@ -54,7 +52,7 @@ pub struct Stay {
     pub scripts_in_use: crate::keyspace::ScriptsInUse,
     pub absentees: Lockers<Absentee>,
     pub watches: Lockers<Watching>,
-    lookout: Mutex<Weak<AbortOnDropHandle<()>>>,
+    post: lookout::Post,
 }
 
 /// A subscriber between two runners. Its mailbox goes on filling.
@@ -64,10 +62,6 @@ pub struct Absentee {
     /// Holds the tenant's next planned change up.
     pub _expected: TaskTrackerToken,
 }
-
-/// An idle owner does not learn that it has been replaced, and its clients would wait there for ever. While any of them
-/// holds this, it asks the ledger now and then.
-pub type Lookout = Arc<AbortOnDropHandle<()>>;
 
 impl Stay {
     pub fn new(budgets: &Budgets, tenant: &keelbox_chain::TenantName, first_generation: u64) -> Arc<Self> {
@@ -80,7 +74,7 @@ impl Stay {
             scripts_in_use: Default::default(),
             absentees: Lockers::default(),
             watches: Lockers::default(),
-            lookout: Mutex::default(),
+            post: Default::default(),
         })
     }
 
@@ -97,18 +91,6 @@ impl Stay {
     }
 
     pub fn lookout(&self, session: &Session) -> Lookout {
-        let shared = &mut *self.lookout.lock();
-        shared.upgrade().unwrap_or_else(|| {
-            let session = session.for_upkeep();
-            let lookout = Arc::new(AbortOnDropHandle::new(tokio::spawn(async move {
-                loop {
-                    tokio::time::sleep(LOOKOUT_PAUSE).await;
-                    // A fence ends the session.
-                    let _ = session.check().await;
-                }
-            })));
-            *shared = Arc::downgrade(&lookout);
-            lookout
-        })
+        self.post.join(session)
     }
 }
