@@ -14,16 +14,17 @@ A round told only the hosts for which it had points, and a host reads the regist
 
 ## Fix
 
-Each round tells every host that has answered it, even with no points.
+Each round tells every host that has answered it, even with no points. That still missed a mirror that was away during the round.
+So every host now reads the register at its start and every 5 s, whether or not it knows of an archive. That replaced the read at each tenant's boot, and the signal for it.
 
 ## Test
 
-`pytest tests/clients -k B3422`. The one whose mirrors are away during the round is expected to fail.
+`pytest tests/clients -k B3422`.
 
 ## Cost
 
-One small call in each round to each host that has no news. Mirrors now read the register every 5 s, as owners did.
+One small call in each round to each host that has no news. Every host reads the register every 5 s, in a fleet with no archive too. That is 60 small reads a second on 300 hosts.
 
 ## What is left
 
-A host that has missed every round, and has served no tenant between the first and the ledger's loss, still knows nothing. The steps for forcing a ledger end with a round for each archive, which closes that. A read of the register at each start, or a question to every holder, would narrow it. Neither was tried.
+A host that was cut off from both the archiver and the ledger, from before the first round until the ledger's loss, has nobody to learn from but the other hosts. The steps for forcing a ledger end with a round for each archive, which closes that.

@@ -22,4 +22,4 @@ The restoring host records the loan first, and passes the spare over if the ledg
 
 ## Cost
 
-One write to the ledger's first group for each spare that is tried. The ledger now takes that write from hosts too. So one whose bundle has leaked can record false loans until it is revoked, which cause needless rekeys and take room in the ledger. It cannot remove any.
+One write to the ledger's first group for each spare that is tried. The ledger now takes that write from hosts too. So one whose bundle has leaked can record false loans until it is revoked, which cause needless rekeys and take room in the ledger. It cannot remove any. That is no new power, as such a host can also create tenants without end.

@@ -168,13 +168,8 @@ def test_a_deletion_waits_for_an_archive_that_has_never_called_its_owner(labs: L
     )
 
 
-@pytest.mark.parametrize(
-    "is_away",
-    [
-        pytest.param(False, marks=pytest.mark.bug("B3422")),
-        pytest.param(True, marks=pytest.mark.bug("B3422", open="the archive is passed over")),
-    ],
-)
+@pytest.mark.bug("B3422")
+@pytest.mark.parametrize("is_away", [False, True])
 def test_a_deletion_waits_for_an_archive_once_a_mirror_has_taken_over(labs: Labs, is_away: bool) -> None:
     lab = labs.start()
     owner, mirrors = lab.owner(tenant := lab.tenants[0]), lab.others(tenant)

@@ -113,7 +113,6 @@ impl Enclave {
             signals: Arc::default(),
             leaving: stopping.child_token(),
             lost_to_clone: watch::Sender::new(()),
-            booted: watch::Sender::new(()),
             stopping,
             succession,
             conditions: Mutex::default(),

@@ -68,8 +68,6 @@ pub struct Env {
     pub succession: Succession,
     /// Changes whenever a clone is found to have one of this host's tenants, or has gone and may have had any.
     pub(crate) lost_to_clone: watch::Sender<()>,
-    /// Changes whenever this host begins to serve a tenant.
-    pub booted: watch::Sender<()>,
     pub(crate) readers: crate::files::Readers,
     pub(crate) pulse: OnceLock<Pulse>,
     pub(crate) verify_full: bool,

@@ -410,7 +410,6 @@ impl Lifecycle {
         *self.entry.newest.lock() = Arc::downgrade(&serving);
         self.entry.phase.send_replace(Phase::Serving(serving.clone()));
         self.env.begun.lock().insert(self.entry.name.clone());
-        self.env.booted.send_replace(());
         Ok(Next::Serve(Running { serving, ended, began: Instant::now() }))
     }
 

@@ -14,7 +14,7 @@ use tokio::{sync::watch, time::sleep};
 const FILE: &str = "archives";
 const MAGIC: &[u8] = b"keelbox archives 1\n";
 const KEY_CONTEXT: &str = "keelbox archives key v1";
-/// How often the ledger is asked which are retired, and a save that has failed is tried again.
+/// How often the register is read, and a save that has failed is tried again.
 const PAUSE: Duration = Duration::from_secs(5);
 
 pub(super) type Archives = watch::Sender<BTreeSet<ArchiveId>>;
@@ -29,15 +29,9 @@ pub(super) fn start(env: Arc<Env>, disk: PathBuf) -> Archives {
     archives
 }
 
-/// An archiver tells only the hosts that it finds. So a host that knows of no archive reads the register when it gets a tenant.
+/// An archiver tells only the hosts that it finds, so every host reads the register too.
 async fn follow_register(env: Arc<Env>, archives: Archives) {
-    let (mut changes, mut boots) = (archives.subscribe(), env.booted.subscribe());
     loop {
-        tokio::select! {
-            biased;
-            _ = boots.changed() => {}
-            () = changes.wait_for(|it| !it.is_empty()).map(drop) => {}
-        }
         let register = env.ledger.archive_register(FIRST_GROUP).await;
         archives.send_if_modified(|ids| {
             let before = ids.clone();
@@ -45,9 +39,7 @@ async fn follow_register(env: Arc<Env>, archives: Archives) {
             ids.retain(|id| !register.is_retired(*id));
             *ids != before
         });
-        if !archives.borrow().is_empty() {
-            sleep(PAUSE).await;
-        }
+        sleep(PAUSE).await;
     }
 }
 
