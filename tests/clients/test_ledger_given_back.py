@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
@@ -12,6 +13,8 @@ from archives import tenant_in
 from fleet import KEELBOX, running
 from lab import Lab, Labs, via
 from operating import await_refusal, create, ledger_going_back, save_ledger
+from programs import PATIENCE
+from test_api import serve
 from test_ledger_power_cuts import empty, force, reinstate
 from waiting import eventually
 
@@ -189,3 +192,27 @@ def test_a_host_that_misses_one_replica_is_heard_before_anybody_is_served(labs: 
 
     eventually("it is served or refused", is_decided)
     assert b"old" not in answers, "the old value is served"
+
+
+@pytest.mark.bug("B3621")
+def test_no_tenant_is_denied_while_it_is_reinstated(labs: Labs) -> None:
+    api, is_over = serve(lab := labs.start("--ledger-groups=1", hosts=1, tenants=6)), threading.Event()
+    for tenant in lab.tenants:
+        lab.insist(tenant, "SET", "key", "kept")
+    lose_every_disk(lab)
+
+    def statuses(name: str) -> set[int]:
+        seen = set()
+        with closing(api.connect()) as link:
+            while 200 not in seen and not is_over.is_set():
+                seen.add(api.call("GET", f"/v1/tenants/{name}/credentials", link=link).status)
+        return seen
+
+    with ThreadPoolExecutor(len(lab.tenants)) as pool:
+        polls = [pool.submit(statuses, it.name) for it in lab.tenants]
+        try:
+            reinstate(lab)
+            seen = [it.result(PATIENCE) for it in polls]
+        finally:
+            is_over.set()
+    assert all(200 in it and 404 not in it for it in seen), seen

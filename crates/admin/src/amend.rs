@@ -4,7 +4,7 @@
 //! The first that settles the change's matter ends the order, whether it is the order's own or a rival's. Other fences, such as
 //! a failover's, only cost a try. So does a rival's rotation.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use keelbox_chain::Head;
 use keelbox_enclave::{
     Error,
@@ -154,11 +154,12 @@ impl Admin {
     /// The newest head of the very same tenant.
     async fn head_after(&self, head: &Head) -> Result<Head> {
         let name = &head.descriptor().name;
-        let next = self.any_head(name).await?.filter(|next| next.tenant() == head.tenant());
-        if next.is_none() {
-            self.require_not_lost(std::slice::from_ref(name)).await?;
-        }
-        let next = next.with_context(|| name_reused(name))?;
+        let next = loop {
+            match self.any_head(name).await? {
+                Some(next) if next.tenant() == head.tenant() => break next,
+                other => ensure!(!self.may_deny(name, other.as_ref()).await?, name_reused(name)),
+            }
+        };
         self.require_descent(head, &next).await?;
         Ok(next)
     }

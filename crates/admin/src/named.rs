@@ -68,23 +68,32 @@ impl Admin {
 
     /// [`last_head`](Self::last_head), or `None` if the tenant has been deleted, and a later one has had its name.
     pub(crate) async fn head_unless_succeeded(&self, Named { name, id }: &Named) -> Result<Option<Head>> {
-        let head = self.any_head(name).await?;
         let is_meant = |head: &Head| id.is_none_or(|id| id == head.tenant());
-        if let Some(id) = id.filter(|_| head.as_ref().is_some_and(|head| !is_meant(head)))
-            && self.earlier_named(name).await?.contains(&id)
-        {
-            return Ok(None);
-        }
-        let head = head.filter(is_meant);
-        if head.as_ref().is_none_or(Head::is_deleted) {
-            Box::pin(self.require_not_lost(std::slice::from_ref(name))).await?;
-        }
+        let head = loop {
+            let head = self.any_head(name).await?;
+            if let Some(id) = id.filter(|_| head.as_ref().is_some_and(|head| !is_meant(head)))
+                && self.earlier_named(name).await?.contains(&id)
+            {
+                return Ok(None);
+            }
+            let lives = head.as_ref().is_some_and(|head| is_meant(head) && !head.is_deleted());
+            if lives || self.may_deny(name, head.as_ref()).await? {
+                break head.filter(is_meant);
+            }
+        };
         let with_id = id.map(|id| format!(" with the id {id}")).unwrap_or_default();
         ensure!(
             head.is_some(),
             Code::NoSuchTenant.saying(format!("there is no tenant named {name}{with_id}"))
         );
         Ok(head)
+    }
+
+    /// Whether the name's `head` shows that a tenant does not exist. It fails if the ledger has lost one of that name. It is
+    /// false if the head has changed meanwhile, since a reinstatement may have brought that tenant back.
+    pub(crate) async fn may_deny(&self, name: &TenantName, head: Option<&Head>) -> Result<bool> {
+        Box::pin(self.require_not_lost(std::slice::from_ref(name))).await?;
+        Ok(self.any_head(name).await?.as_ref().map(|it| &it.fence) == head.map(|it| &it.fence))
     }
 
     /// Comes before an order that erases the tenant of `head`, and that has only named it. It may be the repeat of one for an

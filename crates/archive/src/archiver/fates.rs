@@ -9,7 +9,6 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use keelbox_chain::Head;
 use keelbox_enclave::admin::Mark;
-use tokio::sync::OnceCell;
 
 use super::{Shared, Tended};
 use crate::{
@@ -50,15 +49,18 @@ impl Tended {
             let newest = |id| Some(entries.get(&(key.0.clone(), id))?.newest?.1);
             !is_served(key) && (newest(by.tenant()) > newest(key.1) || by.is_deleted() && *have_all_answered)
         };
-        let (mut unserved, refused) = (Vec::new(), OnceCell::new());
-        let in_doubt = entries.keys().filter(is_in_doubt).cloned().collect();
-        for (key, fate) in fates_within(shared.fate_patience, shared.admin, in_doubt).await? {
-            let is_deleted = match &fate {
-                Fate::Unknown(Some(head)) if is_replaced(&key, head) => {
-                    !refused.get_or_try_init(|| shared.fleet.unserved()).await?.contains(&key)
-                }
-                fate => matches!(fate, Fate::Deleted),
-            };
+        let seems_replaced =
+            |(key, fate): &(Key, Fate)| matches!(fate, Fate::Unknown(Some(head)) if is_replaced(key, head));
+        let ask = |keys| fates_within(shared.fate_patience, shared.admin, keys);
+        let fates = ask(entries.keys().filter(is_in_doubt).cloned().collect()).await?;
+        let (replaced, fates): (Vec<_>, Vec<_>) = fates.into_iter().partition(seems_replaced);
+        let refused = if replaced.is_empty() { BTreeSet::new() } else { shared.fleet.unserved().await? };
+        // One that no host refuses may have been reinstated since the ledger was asked.
+        let again = ask(replaced.into_iter().map(|(key, _)| key).collect()).await?;
+        let judged = again.into_iter().map(|it| (seems_replaced(&it) && !refused.contains(&it.0), it));
+        let (judged, mut unserved) = (Vec::from_iter(judged), Vec::new());
+        for (is_replaced, (key, fate)) in fates.into_iter().map(|it| (false, it)).chain(judged) {
+            let is_deleted = is_replaced || matches!(fate, Fate::Deleted);
             if is_deleted != entries[&key].deleted_at.is_some() {
                 let deleted_at = is_deleted.then_some(shared.now);
                 draft.changes.insert(key.clone(), Some(Entry { deleted_at, ..entries[&key] }));
