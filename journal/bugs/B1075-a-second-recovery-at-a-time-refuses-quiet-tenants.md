@@ -15,7 +15,7 @@ B1062's check took a tenant's own successor for another customer. Nothing dated 
 ## Fix
 
 A new tenant's id holds a time of the ledger's from just before its creation. A recovery passes over each tenant that was created after its time, and fails for a name only if a later tenant may have had it by then.
-An id from 0.7.0 has no date. Such a tenant counts as a recovery of the earlier one if its creation's generation and version each follow those of one of that one's points.
+An id from 0.7.0 has no date. Such a tenant counts as a recovery of the earlier one if its creation's generation and version each follow those of one of that one's points. That guess [proved unsafe](B3620-a-strangers-clone-passed-for-a-recovery.md), and is gone.
 
 ## Test
 

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
+import redis
 from api import Reply
 from archives import Archive, registered, tenant_in
 from lab import Lab, Labs
@@ -209,6 +210,29 @@ def test_a_lost_fleets_deleted_tenant_comes_back_only_by_its_id(labs: Labs, was_
     )
 
 
+@pytest.mark.bug("B3620")
+def test_a_strangers_clone_does_not_pass_for_a_recovery_of_the_names_first_tenant(labs: Labs) -> None:
+    """The two clones' generations and versions follow one another, as a recovery's and its source's do."""
+    archive, [template] = Archive.beside(lab := labs.start(hosts=1)), lab.tenants
+    clone = "tenant", "clone", template.name, "--as", "shop", "--json"
+    lab.insist(template, "SET", "theme", "1")
+    first = tenant_in(lab.admin(*clone))
+    archive.once("--every=1day")
+    lab.insist(first, "SET", "key", "the first's")
+    archive.once("--every=1day")
+    time.sleep(2)
+    at = now()
+    time.sleep(1)
+    lab.admin("tenant", "delete", "shop", "--yes", "--archive", archive.url)
+    lab.admin("tenant", "set-quota", template.name, "8GiB")
+    lab.insist(template, "SET", "theme", "2")
+    lab.admin(*clone)
+    archive.once("--every=1day")
+    ran = (new := lose(labs, archive)).attempt("archive", "recover", "--at", at, f"--out={labs.folder}/out")
+    assert ran.returncode == 1 and "cannot recover shop: another tenant has had the name" in ran.stderr
+    assert names(new.lab) == {template.name}
+
+
 @pytest.mark.bug("B3421")
 def test_a_repeated_deletion_spares_the_names_next_tenant_after_a_fleets_recovery(labs: Labs) -> None:
     """One name has passed on before the loss, and the other does so after it."""
@@ -261,3 +285,17 @@ def test_sign_ups_that_overlap_on_a_distant_ledger_all_find_their_tenant(labs: L
             replies = list(pool.map(repeat, [name] * len(links), range(len(links))))
         assert not [it.body for it in replies if it.status != 201]
         assert len({json.dumps(it.body) for it in replies}) == 1
+
+
+@pytest.mark.bug("B3623")
+def test_a_customer_comes_back_suspended_from_before_its_earlier_recovery(labs: Labs) -> None:
+    (archive := Archive.beside(labs.start(hosts=1))).once()
+    time.sleep(2)
+    at = now()
+    time.sleep(1)
+    [tenant] = recover_all(first := lose(labs, archive))
+    first.lab.admin("tenant", "suspend", tenant.name)
+    first.once()
+    [back] = recover_all(second := lose(labs, first), "--at", at)
+    with pytest.raises(redis.RedisError, match="suspended"):
+        second.lab.redis(back, retry=None).dbsize()

@@ -101,7 +101,9 @@ impl Admin {
             Ok(Ok(Err(error))) => Err(Failure::Declined(place.host.clone(), error).into()),
             _ => bail!(GoneSilent(place.host.clone())),
         };
-        let order = match request {
+        // Only this tells a later recovery that the two tenants of this name are one customer's.
+        let is_namesake = source.head().descriptor().name == creation.name;
+        let order = match request.or(is_namesake.then(|| RequestId::continuing(source.head().tenant()))) {
             Some(request) => RestoreOrder::RecoverOnce(Box::new((source, creation)), request),
             None => RestoreOrder::Recover(Box::new((source, creation))),
         };

@@ -35,6 +35,17 @@ impl RequestId {
         created.is_some_and(|created| now < created + Self::GIVES_SECRET_FOR)
     }
 
+    /// For a creation with no key, which continues `source` under its name. No key's fields begin with a zero byte.
+    pub fn continuing(source: TenantId) -> Self {
+        Self(Digest::of(&[b"\0continues", &source.0[..]].concat()))
+    }
+
+    /// Whether the creation that is the fence of `made` says that it continues `source`.
+    pub fn continues(made: &Head, source: TenantId) -> bool {
+        let asker = made.fence.fence().and_then(|fence| fence.asked_by.as_ref());
+        asker.is_some_and(|asker| Self::continuing(source).has_made(made, asker.as_str()))
+    }
+
     /// What fences keep of it. Every administrator can read that, so an enclave takes `asker` from its link's certificate.
     pub fn mark(self, asker: &str) -> Digest {
         Digest(blake3::keyed_hash(&self.0.0, asker.as_bytes()).into())

@@ -9,7 +9,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::{FutureExt, StreamExt, stream};
 use keelbox_admin::{Admin, Code, Credentials, Place};
 use keelbox_archive::{Archive, Fault, Found, Reported, Shard, Summary};
-use keelbox_chain::{Head, HostName, Point, TenantId, TenantName};
+use keelbox_chain::{Head, HostName, TenantId, TenantName};
+use keelbox_enclave::admin::RequestId;
 use keelbox_fleet::Access;
 use keelbox_seal::Secret;
 
@@ -249,8 +250,7 @@ impl Recovery<'_> {
                             .iter()
                             .any(|[made, source]| made == other && (*source == id || later.contains(source)))
                     });
-                let is_in_doubt =
-                    |at| ids.iter().any(|other| may_have_replaced(self.admin, &found, [*other, id], at));
+                let is_in_doubt = |at| ids.iter().any(|other| may_have_replaced(&found, [*other, id], at));
                 ensure!(
                     is_the_last && !self.args.at.is_some_and(is_in_doubt),
                     "another tenant has had the name since; choose one of {} with `keelbox archive list {name}`, and use \
@@ -269,6 +269,21 @@ impl Recovery<'_> {
             Ok(()) => found,
             Err(error) => jobs.iter().map(|_| Err(anyhow!("{error:#}"))).collect(),
         }
+    }
+
+    /// By the name's last tenant before the one that was `made`. That is the `source`, or was recovered from it.
+    async fn was_suspended(
+        &self,
+        name: &TenantName,
+        found: &Found,
+        [source, made]: [TenantId; 2],
+    ) -> Result<bool> {
+        let shard = self.shards[self.archive.shard_of(name) as usize].as_ref().map_err(Fault::clone)?;
+        let later = shard.namesakes(name, None).after(source);
+        Ok(match later.into_iter().rfind(|id| *id != made && self.args.of_hosts.is_empty()) {
+            Some(last) => shard.find(name).await?.is_suspended(last).await?,
+            None => found.is_suspended(source).await?,
+        })
     }
 
     /// The tenant from whose point an earlier run made `new`.
@@ -315,7 +330,7 @@ impl Recovery<'_> {
         let is_suspended =
             match self.heads.get(&lost.name).filter(|head| head.tenant() == point.head.tenant()) {
                 Some(head) => head.descriptor().grants.is_suspended(),
-                None => found.is_suspended(point.head.tenant()).await?,
+                None => self.was_suspended(&lost.name, found, [point.head.tenant(), made.tenant()]).await?,
             };
         if is_suspended {
             self.admin.suspend_tenant(&made).await?;
@@ -341,27 +356,22 @@ async fn is_later(admin: &Admin, shard: &Shard, tenant: &Summary, at: Option<u64
 
 /// Whether `other`, which may have existed `at` some time, may have taken the name from the `chosen` tenant by then. A deletion
 /// is dated only by the round that found it, so only their points can show that it had not.
-fn may_have_replaced(admin: &Admin, found: &Found, [other, chosen]: [TenantId; 2], at: u64) -> bool {
+fn may_have_replaced(found: &Found, [other, chosen]: [TenantId; 2], at: u64) -> bool {
     let points_of = |id| found.points().into_iter().filter(move |point| point.head.tenant() == id);
-    let (created, reach) = (created_after(admin, other), |id| points_of(id).map(|point| point.until).max());
+    let reach = |id| points_of(id).map(|point| point.until).max();
     let came_later = reach(other).is_none_or(|time| Some(time) > reach(chosen));
-    // An id from 0.7.0 has no date.
-    let is_its_recovery = created.is_none() && recoveries(found).contains(&[other, chosen]);
-    came_later && reach(chosen) < Some(at) && !is_its_recovery
+    came_later && reach(chosen) < Some(at)
 }
 
-/// Each tenant that was made from a point of a namesake, and that namesake. Its creation counts on from that point's numbers.
+/// Each tenant whose creation says that it was recovered from a namesake, and that namesake.
 fn recoveries(found: &Found) -> BTreeSet<[TenantId; 2]> {
-    let (points, mut pairs) = (found.points(), BTreeSet::new());
-    let firsts = points.chunk_by(|a, b| a.head.tenant() == b.head.tenant()).map(|points| &points[0].head);
-    for made in firsts.filter(|head| head.fence.slot() == Default::default()) {
-        let is_source = |point: &&&Point| {
-            made.generation().number.checked_sub(1) == Some(point.head.generation().number)
-                && made.fence.version().number.checked_sub(1) == Some(point.version.number)
-        };
-        pairs.extend(points.iter().filter(is_source).map(|point| [made.tenant(), point.head.tenant()]));
-    }
-    pairs
+    let points = found.points();
+    let firsts = Vec::from_iter(
+        points.chunk_by(|a, b| a.head.tenant() == b.head.tenant()).map(|points| &points[0].head),
+    );
+    let pairs = firsts.iter().flat_map(|made| firsts.iter().map(move |source| (made, source.tenant())));
+    let pairs = pairs.filter(|(made, source)| RequestId::continues(made, *source));
+    pairs.map(|(made, source)| [made.tenant(), source]).collect()
 }
 
 /// The names that should have a successor, each with the tenants that may have had it at the time.
