@@ -259,6 +259,17 @@ fn a_path_that_carries_a_tenth_of_the_load_fences_nobody() {
     assert!(spell.failed().0 > 0, "{spell}");
 }
 
+/// B3331.
+#[test]
+fn a_sudden_heavy_loss_between_hosts_fences_nobody() {
+    Cell::busy(10).crowd(Conditions { delay: 100, loss: 0.15, ..NEAR }, 12_000);
+}
+
+#[test]
+fn a_very_long_path_between_hosts_fences_nobody() {
+    Cell::busy(11).crowd(Conditions { delay: 700, ..NEAR }, 12_000);
+}
+
 /// B3331. The first silences stretch the time-out, as a path's do that is becoming crowded.
 #[test]
 fn a_link_outlasts_a_silence_like_those_that_it_has_lately_had() {

@@ -24,6 +24,7 @@ use crate::{Error, access::Access, early::Answering, env::Env, first_sync::First
 /// For how long a transaction may go by what was noted of the mirrors' room.
 const ROOM_FRESH: Duration = Duration::from_millis(20);
 pub(crate) const NO_WHOLE_MIRROR: &str = "too few copies: no mirror holds the whole version";
+pub(crate) const CROWDED: &str = "overloaded: writes are arriving faster than the mirrors take them";
 
 pub(crate) struct Serving {
     pub env: Arc<Env>,
@@ -133,11 +134,10 @@ impl Serving {
     /// Why writes must wait, if they must.
     pub fn obstacle(&self) -> Option<&'static str> {
         let overloaded = "overloaded: writes are arriving faster than the disk takes them";
-        let crowded = "overloaded: writes are arriving faster than the mirrors take them";
         self.obstacle_outside()
             .or(self.shipper.has_far_to_go().then_some(NO_WHOLE_MIRROR))
             .or(self.overloaded.load(Relaxed).then_some(overloaded))
-            .or(self.is_path_crowded.load(Relaxed).then_some(crowded))
+            .or(self.is_path_crowded.load(Relaxed).then_some(CROWDED))
             .or(self.is_ending.load(Relaxed).then_some("booting: starting the next generation"))
             .or(self.deletion())
     }

@@ -39,7 +39,7 @@ use prometheus_client::registry::Registry;
 pub use seen::HeadsFile;
 pub use seen::{Earlier, Known, Lost, Reading, Rests, Seen, Showings, Unread, saved_heads};
 use serde::Serialize;
-pub use ship::{Progress, Shipper};
+pub use ship::{Crowding, Progress, Shipper};
 
 use crate::{
     heal::Healer,

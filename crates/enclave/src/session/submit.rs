@@ -28,8 +28,8 @@ use tokio::{
 
 use super::{Arrived, HOLD_POLL, MAX_DISK_TRIPS, Session, heal_or_await_boot};
 use crate::{
-    Error, LedgerTime, Pending,
-    serving::{Serving, plain},
+    Error, LedgerTime, PATIENCE, Pending,
+    serving::{CROWDED, Serving, plain},
 };
 
 /// The work of a transaction that runs on the caller's thread: a millisecond or two.
@@ -43,6 +43,8 @@ const MAX_WORK: u64 = 1024 * SLICE_WORK;
 const MAX_LATE_TRIES: u32 = 3;
 /// An older time than this is heard afresh before it dates a write, which would otherwise risk its deadline.
 const RECENT: Duration = Duration::from_secs(1);
+/// No path is too slow for a write of this age, which so needs no look at it.
+const YOUNG: Duration = Duration::from_secs(1);
 
 /// Why a transaction was not applied.
 enum Obstacle {
@@ -51,6 +53,8 @@ enum Obstacle {
     /// A long transaction of the tenant's is running.
     BehindLong,
     Held(&'static str),
+    /// The path to the mirrors has all the commits that it can answer in time.
+    Crowded,
     Disk,
     /// It names values that an earlier generation staged or read.
     Foreign(Vec<Blob>),
@@ -188,6 +192,13 @@ impl Session {
         Box::pin(slowly).await.unwrap_or_else(Pending::failed)
     }
 
+    /// Whether a write that was applied `now` would probably still be waiting for its mirrors at its `deadline`.
+    pub fn is_too_late_for(&self, deadline: Instant, now: Instant) -> bool {
+        // It may have to wait for its tenant's last commit first.
+        let wait = || self.if_serving(|serving| 2 * serving.shipper.crowding().wait).unwrap_or_default();
+        now + PATIENCE > deadline + YOUNG && now + wait() >= deadline
+    }
+
     /// From memory, and for one slice of work. There is no obstacle if no generation takes the session's requests.
     fn attempt_at_once<T>(
         &self,
@@ -244,7 +255,8 @@ impl Session {
         T: Send + 'static,
         F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
     {
-        let mut trips = 0;
+        let (mut trips, deadline) = (0, Instant::now() + PATIENCE);
+        let is_too_late = || self.is_too_late_for(deadline, Instant::now());
         let (mut generation, mut upload) = (None, None);
         loop {
             let serving = self.serving().await?;
@@ -266,8 +278,19 @@ impl Session {
                         if serving.obstacle().is_none() {
                             break;
                         }
-                        if serving.replies.note_held().elapsed() > serving.env.limits.hold_wait {
+                        // Other writes that get through start the tenant's hold afresh.
+                        if serving.replies.note_held().elapsed() > serving.env.limits.hold_wait
+                            || why == CROWDED && is_too_late()
+                        {
                             return Err(Error::try_again(why));
+                        }
+                        sleep(HOLD_POLL).await;
+                    }
+                }
+                Err(Obstacle::Crowded) => {
+                    while !serving.replies.look().is_shut() && serving.shipper.crowding().is_full {
+                        if is_too_late() {
+                            return Err(Error::try_again(CROWDED));
                         }
                         sleep(HOLD_POLL).await;
                     }
@@ -480,6 +503,7 @@ fn attempt<T>(
             // A hold for a deletion may have begun while the body ran.
             (None, Ok(value)) => match held.or_else(|| serving.deletion()) {
                 Some(why) => Obstacle::Held(why),
+                None if serving.shipper.crowding().is_full => Obstacle::Crowded,
                 None if !txn.foreign_blobs().is_empty() => Obstacle::Foreign(txn.foreign_blobs().to_vec()),
                 None if txn.deadline().is_some() && !is_recent() => Obstacle::Short(Shortage::Time),
                 None => {
@@ -511,6 +535,7 @@ fn attempt<T>(
     let ticket = if wrote {
         let mut charge = commit_charge.take().unwrap_or_else(&charge);
         charge.force(commit_bytes.get() as usize);
+        serving.shipper.note_write(commit_bytes.get());
         running.wrote(saw, charge)
     } else {
         let arrived = arrived.filter(|arrived| arrived.replies.as_ptr() == Arc::as_ptr(&serving.replies));

@@ -74,6 +74,8 @@ struct Heard {
     at: Instant,
     news_at: Instant,
     crowded_at: Option<Instant>,
+    /// When the last `Show` that it has answered was sent, and how long that took.
+    shown: (Instant, Duration),
     is_in_use: bool,
     disk: Option<Room>,
 }
@@ -111,6 +113,7 @@ impl PairLink {
                 at: now,
                 news_at: now,
                 crowded_at: None,
+                shown: (now, Duration::ZERO),
                 is_in_use: false,
                 disk: None,
             }),
@@ -177,9 +180,23 @@ impl PairLink {
         let owner = self.owner.lock().upgrade();
         let is_unanswered =
             !self.has_notice.swap(false, Relaxed) && owner.is_some_and(|it| it.is_owed_answers());
-        if is_unanswered && self.showing.lock().is_empty() {
+        if is_unanswered {
+            self.sound_after(Duration::ZERO, Instant::now());
+        }
+    }
+
+    /// Times the path, unless that is being done or was begun within the last `pause`.
+    pub fn sound_after(&self, pause: Duration, now: Instant) {
+        let is_due = now >= self.heard.lock().shown.0 + pause;
+        if is_due && self.showing.lock().is_empty() {
             drop(self.send_show(Vec::new()));
         }
+    }
+
+    /// How long the path took when it was last timed, or has been taking.
+    pub fn trip(&self, now: Instant) -> Duration {
+        let waited = self.showing.lock().front().map_or(Duration::ZERO, |oldest| now - oldest.sent);
+        waited.max(self.heard.lock().shown.1)
     }
 
     pub fn end(&self) {
@@ -253,8 +270,12 @@ impl PairLink {
                         self.outbox.ride(Frame::Shown(holder.host.heads.seen.compare(&heads)));
                     }
                     Frame::Shown(heads) => {
-                        // Whoever asked may have given up.
-                        let _ = self.showing.lock().pop_front().map(|it| it.answer.send(heads));
+                        let oldest = self.showing.lock().pop_front();
+                        if let Some(Showing { sent, answer }) = oldest {
+                            self.heard.lock().shown = (sent, now - sent);
+                            // Whoever asked may have given up.
+                            let _ = answer.send(heads);
+                        }
                     }
                     Frame::Hello { .. } => return Err(io::Error::other("it has said hello twice")),
                 }

@@ -6,6 +6,7 @@ mod peer;
 mod shipment;
 mod spread;
 mod turns;
+mod window;
 
 use std::{
     collections::BTreeMap,
@@ -23,6 +24,7 @@ use tokio::{
 };
 
 pub(crate) use self::peer::Peer;
+pub use self::window::Crowding;
 use self::{
     peer::Used,
     shipment::{OnDurable, Restless, Shipment},
@@ -108,6 +110,20 @@ impl Shipper {
     /// the commits that a mirror sends this host ahead of its answers.
     pub fn last_crowded(&self, sealed: Instant) -> Option<Instant> {
         self.0.0.peers.iter().filter_map(|peer| peer.last_crowded().max(peer.last_stored(sealed))).max()
+    }
+
+    /// That of the better path to a mirror, since one of them is enough.
+    pub fn crowding(&self) -> Crowding {
+        let peers = &self.0.0.peers;
+        if !peers.iter().any(|peer| peer.is_suspect()) {
+            return Crowding::default();
+        }
+        peers.iter().filter_map(|peer| peer.crowding()).min().unwrap_or_default()
+    }
+
+    /// A write has been applied, which will add so much to a commit.
+    pub fn note_write(&self, bytes: u64) {
+        self.0.0.peers.iter().filter(|peer| peer.is_suspect()).for_each(|peer| peer.note_write(bytes));
     }
 
     /// The newest commit that enough whole holders have had.

@@ -1,11 +1,11 @@
 //! This host as an owner towards one mirror host, for all the tenants that the two share.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     io,
     sync::{
         Arc, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -24,6 +24,7 @@ use super::{
     Shipping,
     shipment::Shipment,
     turns::{Need, Rank, Turn, Turns},
+    window::{Crowding, Mark, PROMPT, Window},
 };
 use crate::{
     directory::{BulkClient, Directory},
@@ -54,6 +55,8 @@ pub(crate) struct Peer {
     /// Of uploads' pieces that have been admitted, and not yet sent.
     pub(super) staged_bytes: Arc<AtomicU64>,
     state: Mutex<State>,
+    /// What its window last said, so that a write on a prompt path takes no lock.
+    is_suspect: AtomicBool,
     pairs: Arc<Pairs>,
     /// Cuts short the pause before the next dial.
     wanted: Notify,
@@ -73,6 +76,7 @@ struct Connection {
     bulk: BulkClient,
     tickets: BTreeMap<Ticket, Attachment>,
     unsynced_bytes: u64,
+    window: Window,
     /// When the last bulk bytes that it stored were sent, and when it said so.
     last_stored: Option<(Instant, Instant)>,
 }
@@ -80,6 +84,8 @@ struct Connection {
 struct Attachment {
     shipment: Weak<Shipment>,
     unsynced_bytes: u64,
+    /// Those commits, each with what is left of its bytes. It has no mark if it must wait for a comparison too.
+    unsynced: VecDeque<(u64, Option<Mark>)>,
 }
 
 /// A shipment's hold on a peer, which keeps the link up.
@@ -153,6 +159,7 @@ impl Peer {
             staged_bytes: Arc::default(),
             refills: Turns::new(REFILL_BYTES),
             state: Mutex::new(State { connection: None, users: 0, last_used: Instant::now() }),
+            is_suspect: false.into(),
             pairs: shipping.pairs.clone(),
             wanted: Notify::new(),
             dialled: Notify::new(),
@@ -185,6 +192,21 @@ impl Peer {
 
     pub(super) fn last_crowded(&self) -> Option<Instant> {
         self.state.lock().connection.as_ref()?.link.last_crowded()
+    }
+
+    pub(super) fn is_suspect(&self) -> bool {
+        self.is_suspect.load(Relaxed)
+    }
+
+    /// `None` without a link. Answers that only a disk keeps waiting show no crowding.
+    pub(super) fn crowding(&self) -> Option<Crowding> {
+        let (state, now) = (self.state.lock(), Instant::now());
+        let Connection { link, window, .. } = state.connection.as_ref()?;
+        Some(if link.trip(now) > PROMPT { window.crowding(now) } else { Crowding::default() })
+    }
+
+    pub(super) fn note_write(&self, bytes: u64) {
+        self.state.lock().connection.iter_mut().for_each(|it| it.window.note_write(bytes, Instant::now()));
     }
 
     pub fn is_owed_answers(&self) -> bool {
@@ -237,7 +259,9 @@ impl Peer {
     ) -> Option<BulkClient> {
         let mut state = self.state.lock();
         let connection = state.connection.as_mut()?;
-        connection.tickets.insert(ticket, Attachment { shipment, unsynced_bytes: 0 });
+        connection
+            .tickets
+            .insert(ticket, Attachment { shipment, unsynced_bytes: 0, unsynced: VecDeque::new() });
         connection.link.outbox.order(Order::Attach { ticket, head, keep });
         Some(connection.bulk.clone())
     }
@@ -246,7 +270,7 @@ impl Peer {
     pub fn put(&self, ticket: Ticket, chunks: &[Chunk], bytes: u64, is_compared: bool) -> bool {
         let mut state = self.state.lock();
         let Some(connection) = &mut state.connection else { return false };
-        let Some(Attachment { unsynced_bytes, .. }) = connection.tickets.get_mut(&ticket) else {
+        let Some(Attachment { unsynced_bytes, unsynced, .. }) = connection.tickets.get_mut(&ticket) else {
             return false;
         };
         let crowded =
@@ -258,6 +282,12 @@ impl Peer {
         *unsynced_bytes += bytes;
         connection.unsynced_bytes += bytes;
         connection.link.outbox.put(ticket, chunks);
+        let now = Instant::now();
+        unsynced.push_back((bytes, is_compared.then(|| connection.window.put(bytes, now))));
+        if connection.window.is_suspect(now) {
+            self.is_suspect.store(true, Relaxed);
+            connection.link.sound_after(PROMPT, now);
+        }
         true
     }
 
@@ -273,6 +303,9 @@ impl Peer {
         {
             connection.unsynced_bytes -= attachment.unsynced_bytes;
             connection.link.outbox.order(Order::Detach(ticket));
+            if connection.unsynced_bytes == 0 {
+                connection.window.clear();
+            }
         }
     }
 
@@ -313,7 +346,8 @@ impl Peer {
         let address = address.ok_or_else(|| io::Error::other("its address is not known"))?;
         let link = self.pairs.connect(&self.name, &address).await.inspect_err(|_| directory.doubt())?;
         let bulk = directory.bulk_client(&self.name, &address);
-        Ok(Connection { link, bulk, tickets: BTreeMap::new(), unsynced_bytes: 0, last_stored: None })
+        let (tickets, window) = Default::default();
+        Ok(Connection { link, bulk, tickets, unsynced_bytes: 0, window, last_stored: None })
     }
 
     pub fn hear(&self, notice: Notice) {
@@ -342,6 +376,13 @@ impl Peer {
         let synced_bytes = synced_bytes.min(attachment.unsynced_bytes);
         attachment.unsynced_bytes -= synced_bytes;
         connection.unsynced_bytes -= synced_bytes;
+        let (mut left_bytes, now) = (synced_bytes, Instant::now());
+        while let Some((bytes, mark)) = attachment.unsynced.pop_front_if(|(bytes, _)| *bytes <= left_bytes) {
+            left_bytes -= bytes;
+            mark.into_iter().for_each(|mark| connection.window.note_answer(mark, now));
+        }
+        attachment.unsynced.front_mut().into_iter().for_each(|(bytes, _)| *bytes -= left_bytes);
+        self.is_suspect.store(connection.window.is_suspect(now), Relaxed);
         attachment.shipment.upgrade()
     }
 }

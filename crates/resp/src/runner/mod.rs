@@ -444,7 +444,10 @@ impl Runner {
         let Order { batch, done, terms, deadline, envelope, .. } = order;
         let is_in_doubt = envelope.is_some_and(|it| it.is_in_doubt);
         let mut requests = self.head.limit.unwrap_or(usize::MAX).min(batch.requests() - done);
-        if !terms.may_write || means.clock.now >= *deadline || means.is_out_of_touch {
+        if !terms.may_write
+            || self.session().is_too_late_for(*deadline, means.clock.now)
+            || means.is_out_of_touch
+        {
             requests = (*done..done + requests).take_while(|at| !batch.may_write(*at..at + 1)).count();
         }
         if requests > 0 {
@@ -471,7 +474,7 @@ impl Runner {
             // Only the conversation can give the write more time. On an overloaded host it would be refused again, and too late.
             _ if requests == 0
                 && terms.may_write
-                && means.clock.now < self.gate.due(order)
+                && !self.session().is_too_late_for(self.gate.due(order), means.clock.now)
                 && (is_in_doubt || !is_overloaded_for(self.pacing.is_eager)) =>
             {
                 _ = self.leave()
@@ -601,7 +604,10 @@ impl Runner {
         let order = &self.queue[0].order;
         let is_overdue = self.gate.is_urgent && means.clock.is_past(self.gate.due(order));
         let is_too_late = order.batch.may_write(order.done..order.done + requests)
-            && (!order.terms.may_write || means.is_out_of_touch || means.clock.is_past(order.deadline));
+            && (!order.terms.may_write
+                || means.is_out_of_touch
+                || means.clock.is_past(order.deadline)
+                || self.session().is_too_late_for(order.deadline, means.clock.now));
         // Before the task, which would otherwise go on to write.
         if is_overdue || is_too_late {
             self.give_up(requests, is_overdue);
