@@ -260,3 +260,53 @@ fn only_the_first_seconds_writes_are_in_doubt_when_a_trunk_stalls() {
     client.fleet.run_for(5000);
     assert_eq!(client.call_owner("EXISTS count"), ":0");
 }
+
+/// B3052
+#[test]
+fn a_streams_requests_share_messages_only_while_their_way_has_a_queue() {
+    let mut client = Relayed::new(0);
+    let messages = [1, 20, 20, 1, 1].map(|delay| {
+        client.congest(delay);
+        client.connect();
+        let stream = |client: &mut Relayed| {
+            assert!(client.stream(400, Duration::from_millis(5)).iter().all(|reply| reply.starts_with(':')));
+        };
+        client.count(stream).to_owner
+    });
+    println!("{messages:?}");
+    assert!(messages[0] >= 400 && messages[2] <= 50 && messages[4] >= 400, "{messages:?}");
+}
+
+/// B3052
+#[test]
+fn only_a_crowded_trunk_outlasts_a_long_silence() {
+    let dials = [1, 50].map(|delay| {
+        let mut client = Relayed::new(0);
+        client.congest(delay);
+        (0..20).for_each(|_| assert_eq!(client.call("SET key 1"), "+OK"));
+        let dials = |client: &Relayed| client.fleet.world.net.dials(client.relay(), client.fleet.hosts[0]);
+        let before = dials(&client);
+        client.cut();
+        let read = client.send("EXISTS key");
+        client.fleet.run_for(6000);
+        client.fleet.world.net.mend_all();
+        client.reply_to(read);
+        assert_eq!(client.call("SET key 2"), "+OK");
+        dials(&client) - before
+    });
+    assert_eq!(dials[0], dials[1] + 1, "{dials:?}");
+}
+
+/// B3052
+#[test]
+fn a_queue_of_seconds_on_the_way_to_an_owner_leaves_no_write_in_doubt() {
+    for delay in [300, 600] {
+        let mut client = Relayed::new(0);
+        client.congest(delay);
+        let replies = client.stream(200, Duration::from_millis(50));
+        let count = |word| replies.iter().filter(|reply| reply.starts_with(word)).count();
+        println!("{delay} ms: {} refused, {} in doubt", count("-TRYAGAIN"), count("-UNKNOWN"));
+        assert_eq!(count(":") + count("-TRYAGAIN"), 200, "{delay} ms: {replies:#?}");
+        assert!(client.call_owner("GET count").ends_with(&format!(" {}", count(":"))));
+    }
+}

@@ -148,6 +148,8 @@ fn unpaced(socket: impl AsFd, callee: Callee) {
 /// before 6.15 have no such option, and only the tail of the wait depends on it.
 fn retransmit_after(socket: impl AsFd, margin: Duration) {
     const TCP_RTO_MIN_US: libc::c_int = 45;
+    // A few losses in a row would otherwise double the wait into a silence of seconds. It holds for under four packets in flight.
+    let _ = sockopt::set_tcp_thin_linear_timeouts(&socket, true);
     set_tcp_option(socket, TCP_RTO_MIN_US, margin.as_micros());
 }
 

@@ -52,10 +52,12 @@ impl Route {
         woke: impl Fn() -> Instant,
         means: Means,
     ) -> Result<bool, Ending> {
-        self.bill(conversation);
         let mut has_moved = false;
         match self {
             Self::Here(runner) => {
+                if *conversation.bill() != Traffic::default() {
+                    runner.session().count(std::mem::take(conversation.bill()));
+                }
                 conversation.next_card(|| true).into_iter().for_each(|card| runner.show(card));
                 if conversation.awaits_footing() {
                     conversation.note_answer(Answer::Footing(runner.footing(false)))?;
@@ -88,11 +90,17 @@ impl Route {
                 // More batches would only be in doubt with those that have gone. The answers to those end the wait.
                 let is_stalled = conversation.has_sent_any()
                     && conversation.unanswered_since().is_some_and(|since| link.is_stalled(since, now));
+                let is_spaced = conversation.gathers_until(|| link.spaced_until());
+                // A bill would take a packet of its own.
+                if !is_spaced {
+                    link.bill(std::mem::take(conversation.bill()));
+                }
                 while !is_stalled
+                    && !is_spaced
                     && link.takes_orders()
                     && let Some(order) = conversation.next_order(&woke)
                 {
-                    link.push(order);
+                    link.push(order, now);
                     has_moved = true;
                 }
                 let was_backed_up = link.is_backed_up();

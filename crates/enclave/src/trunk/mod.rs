@@ -11,6 +11,7 @@
 
 mod answers;
 mod clock;
+mod crowding;
 mod far;
 mod frame;
 mod inbox;
@@ -103,6 +104,7 @@ pub(crate) struct Trunks {
     node: Node,
     shares: Shares,
     thaw: Thaw,
+    gap: Arc<Mutex<crowding::Gap>>,
     /// By host, address, service, and whether level 10 was allowed. So the older trunks take no new tunnel once it is.
     /// Last comes the run that the head names, since a trunk outlives its process's turn at an address.
     slots: Mutex<BTreeMap<Destination, Vec<Arc<Slot>>>>,
@@ -143,7 +145,7 @@ impl Side {
 
 impl Trunks {
     pub fn new(node: Node, shares: Shares, thaw: Thaw) -> Arc<Self> {
-        Arc::new(Self { node, shares, thaw, slots: Mutex::default() })
+        Arc::new(Self { node, shares, thaw, gap: Arc::default(), slots: Mutex::default() })
     }
 
     /// A tunnel that the process at the owner's address has accepted, and that process's run and times of the ledger.
@@ -230,7 +232,7 @@ impl Trunks {
         let mut stream = self.node.connect(address, &peer, service).await?.into_stream();
         let mut run = RunId(Default::default());
         stream.read_exact(&mut run.0).await?;
-        let follower = Follower::new(dialled, self.thaw.clone());
+        let follower = Follower::new(dialled, self.thaw.clone(), self.gap.clone());
         let (clock, watchers) = (follower.clock.clone(), Watchers::default());
         let (opener, carrying) = if *is_newest {
             let (opener, carrying) = near::begin(stream, follower, watchers.clone(), self.shares.clone());

@@ -30,12 +30,17 @@ use super::{
     answers::Answers,
     charge_for_trunk,
     clock::Follower,
+    crowding::CROWDED_GAP,
     frame::{TrunkFrame, TunnelNumber},
     inbox::{ROOM_POLL, relays_window_bytes},
     pump::Pump,
     switch::Switch,
     tether::Watchers,
 };
+
+/// A trunk whose path was crowded when it was last heard is probably only slow, and a new one would add a handshake and its
+/// clients' logins to that crowd. Its tunnels are still cut as soon as the ledger misses their owner.
+const CROWDED_PAUSES: u32 = 4 * SILENT_PAUSES;
 
 type Accepts = BTreeMap<TunnelNumber, oneshot::Sender<Vec<LedgerTime>>>;
 
@@ -117,6 +122,9 @@ pub(super) fn begin(
                 }
                 Ok(())
             })?;
+            if has_beaten {
+                follower.time_beat(std::mem::take(&mut pump.read_bytes));
+            }
             signs.reads.store(pump.reads, Relaxed);
             while let Some(polls) = room_polls.as_mut()
                 && polls.poll_tick(context).is_ready()
@@ -153,7 +161,8 @@ pub(super) fn begin(
                 silent_pauses += 1;
             }
             // The first of them was no silence, since the next beat was not yet due.
-            if silent_pauses > SILENT_PAUSES {
+            let is_crowded = || follower.clock.gap() >= CROWDED_GAP;
+            if silent_pauses > SILENT_PAUSES && (silent_pauses > CROWDED_PAUSES || !is_crowded()) {
                 return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
             }
             sent.map(Ok)

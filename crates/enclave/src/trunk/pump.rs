@@ -46,6 +46,8 @@ pub(super) struct Pump<S> {
     shrunk: Instant,
     /// How many reads have brought anything.
     pub reads: u64,
+    /// What they have brought, since whoever asks last took this.
+    pub read_bytes: usize,
     /// How often a tunnel's bytes have come.
     pub deliveries: u64,
     /// The other end has shut its side down, and may still be reading.
@@ -67,6 +69,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Pump<S> {
             charge,
             shrunk: Instant::now(),
             reads: 0,
+            read_bytes: 0,
             deliveries: 0,
             is_closed: false,
         }
@@ -97,6 +100,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Pump<S> {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             self.reads += 1;
+            self.read_bytes = self.read_bytes.saturating_add(read.filled().len());
             self.unparsed = self.parse(read.filled(), &mut take)?.to_vec();
         }
         context.waker().wake_by_ref();

@@ -47,7 +47,7 @@ pub struct Spur {
 impl Spur {
     /// On a `stream` whose far end is about to [serve](serve_spur) it.
     pub fn begin(stream: Stream, shares: &Shares, name: &TenantName) -> Arc<Self> {
-        let follower = Follower::new(Instant::now(), Thaw::default());
+        let follower = Follower::new(Instant::now(), Thaw::default(), Arc::default());
         let (clock, watchers) = (follower.clock.clone(), Watchers::default());
         let (opener, carrying) = near::begin(stream, follower, watchers.clone(), shares.clone());
         let ending = opener.signs.exiting.clone().drop_guard();

@@ -77,6 +77,11 @@ impl Tether {
         now > since + 2 * PAUSE && now > self.clock.heard() + 2 * PAUSE
     }
 
+    /// How far apart a client's short batches should go, so that more share a packet. It is zero unless the path is crowded.
+    pub fn gap(&self) -> Duration {
+        self.clock.gap()
+    }
+
     /// A tunnel rests while its client awaits nothing of the owner. It must stop before the write that asks for something.
     pub fn set_resting(&self, is_resting: bool) {
         self.watcher.set_resting(is_resting);

@@ -34,6 +34,8 @@ pub const HASTE: Duration = Duration::from_millis(600);
 const LEAST_SILENCE: Duration = Duration::from_millis(100);
 /// The longest reply that is kept back until it is whole.
 const WHOLE_REPLY_BYTES: usize = 8 << 20;
+/// Batches of this size fill their packets, and would gain nothing by waiting for more.
+const GATHERED_BYTES: usize = 32 << 10;
 /// A batch is used again only if it has room for no more commands than this.
 const SPARE_COMMANDS: usize = 16;
 
@@ -203,6 +205,15 @@ impl Conversation {
     /// Whether the owner has been given a request that it has yet to answer.
     pub fn has_sent_any(&self) -> bool {
         self.exchange.sent > 0
+    }
+
+    /// Whether its next batches, being short, wait `until` then for company on a crowded path. They wait only behind unanswered
+    /// ones, so a client that awaits each reply loses nothing, unless it is an eager one inside the fleet's own network.
+    pub fn gathers_until(&mut self, until: impl FnOnce() -> Option<Instant>) -> bool {
+        self.exchange.sent < self.asked.len()
+            && (self.has_sent_any() || self.is_eager() && self.habitat == Habitat::Host)
+            && self.exchange.unsent_bytes < GATHERED_BYTES
+            && until().is_some_and(|until| !self.clock.is_past(until))
     }
 
     pub fn is_subscribed(&self) -> bool {

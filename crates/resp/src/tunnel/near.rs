@@ -34,6 +34,8 @@ pub struct Link {
     tether: Option<Tether>,
     /// The batch that is being sent.
     order: Option<Order>,
+    /// When it was last given one.
+    pushed: Option<Instant>,
     /// How much the owner has been sent of that, or of a draft.
     position: Position,
     /// What is left of the word that is being sent, and the frame that follows it.
@@ -109,6 +111,7 @@ impl Link {
             wire,
             tether,
             order: None,
+            pushed: None,
             position: Position::default(),
             rest: Default::default(),
             is_lagging: false,
@@ -153,8 +156,13 @@ impl Link {
         self.wire.put(&ToOwner::Card(card));
     }
 
-    pub fn push(&mut self, order: Order) {
-        (self.order, self.is_lagging) = (Some(order), false);
+    /// When a crowded path is due another short batch.
+    pub fn spaced_until(&self) -> Option<Instant> {
+        Some(self.pushed? + self.tether.as_ref()?.gap())
+    }
+
+    pub fn push(&mut self, order: Order, now: Instant) {
+        (self.order, self.pushed, self.is_lagging) = (Some(order), Some(now), false);
     }
 
     /// Sends what it has room for of a long batch that is still coming.

@@ -441,7 +441,7 @@ async fn on_a_slow_link_a_tunnel_still_ends_behind_its_bytes() {
 async fn only_a_reading_that_no_delay_explains_shows_a_freeze() {
     let (thaw, dialled) = (Thaw::default(), Instant::now());
     sleep(Duration::from_secs(3)).await;
-    let mut follower = Follower::new(dialled, thaw.clone());
+    let mut follower = Follower::new(dialled, thaw.clone(), Default::default());
     // The first beat was held up as long as the dial.
     for millis in [0, 3000, 3500, 4000] {
         follower.hear_beat(Duration::from_millis(millis));

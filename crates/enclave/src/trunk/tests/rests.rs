@@ -148,7 +148,7 @@ async fn a_dial_asks_a_trunk_at_rest_for_its_clock() {
 async fn after_a_rest_a_leap_of_the_owners_clock_shows_a_freeze_and_a_standstill_sets_the_relay_right() {
     for (gained_millis, is_frozen) in [(-5000, false), (0, false), (1500, false), (2500, true)] {
         let thaw = Thaw::default();
-        let mut follower = Follower::new(Instant::now(), thaw.clone());
+        let mut follower = Follower::new(Instant::now(), thaw.clone(), Default::default());
         for rests in 0..3 {
             follower.hear_beat(rests * REST);
             sleep(REST).await;
