@@ -31,7 +31,7 @@ def test_an_upload_that_outruns_both_mirrors_is_stored(labs: Labs) -> None:
         raise
 
 
-@pytest.mark.bug("B3411", open="the write got UNKNOWN")
+@pytest.mark.bug("B3411")
 def test_a_long_write_through_connect_does_not_take_its_owner_for_lost(labs: Labs) -> None:
     """On a starved machine its time can run out before it is sent, and then `TRYAGAIN` is true."""
     lab = labs.start(hosts=1)

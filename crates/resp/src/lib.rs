@@ -36,6 +36,7 @@ mod tunnel;
 
 use std::sync::{Arc, atomic::AtomicU64};
 
+pub use conversation::OUTPOSTS_UNREAD_BYTES;
 #[cfg(feature = "fuzz")]
 pub use conversation::model::check as check_conversation;
 use futures::FutureExt;

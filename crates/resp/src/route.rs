@@ -85,7 +85,11 @@ impl Route {
             // Answers first, since no batch should leave for an owner that is about to be given up.
             Self::Away(link) => {
                 let now = means.clock.now;
-                has_moved = hear(link, context, conversation, means)?;
+                has_moved = hear(link, context, conversation, means).inspect_err(|_| {
+                    if link.is_within_order() {
+                        conversation.take_last_order_back();
+                    }
+                })?;
                 conversation.next_card(|| link.takes_card()).into_iter().for_each(|card| link.show(card));
                 // More batches would only be in doubt with those that have gone. The answers to those end the wait.
                 let is_stalled = conversation.has_sent_any()

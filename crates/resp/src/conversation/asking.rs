@@ -184,6 +184,11 @@ impl Conversation {
         Some(Order { batch: asked.batch.clone(), done: asked.done, bytes, deadline, terms, envelope })
     }
 
+    /// The owner is about to be lost, and has not had the end of its last batch. So that is in no doubt.
+    pub fn take_last_order_back(&mut self) {
+        self.exchange.sent = self.exchange.sent.saturating_sub(1);
+    }
+
     /// What has come of the next batch, if that is long. `None` while an earlier one has yet to be sent.
     pub fn draft(&self) -> Option<Draft<'_>> {
         let words = if self.parser.held_bytes() > FULL_BYTES { self.parser.words() } else { &[] };

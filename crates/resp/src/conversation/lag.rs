@@ -7,12 +7,18 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
-/// So many steps of so many bytes are what Linux keeps by default at both ends together.
-const STEPS: usize = 40;
+use super::Habitat;
+
+/// What Linux keeps by default, at most, in the client's socket and in ours.
+const SENT_BYTES: usize = 4 << 20;
+const RECEIVED_BYTES: usize = 6 << 20;
+/// The sockets of `keelbox connect` must hold no more unread input than this. Its clients are near, so that costs them no speed.
+pub const OUTPOSTS_UNREAD_BYTES: usize = 256 << 10;
 const STEP_BYTES: usize = 256 << 10;
 
-#[derive(Default)]
 pub struct Lag {
+    /// So many steps are what the sockets hold.
+    most_steps: usize,
     /// For how long reading stood still in each earlier step, and in this one.
     steps: VecDeque<Duration>,
     step: Duration,
@@ -22,6 +28,12 @@ pub struct Lag {
 }
 
 impl Lag {
+    pub(super) fn new(habitat: Habitat) -> Self {
+        let unread_bytes = if habitat == Habitat::Outpost { OUTPOSTS_UNREAD_BYTES } else { RECEIVED_BYTES };
+        let (steps, step, bytes, stopped) = Default::default();
+        Self { most_steps: (SENT_BYTES + unread_bytes) / STEP_BYTES, steps, step, bytes, stopped }
+    }
+
     pub fn at(&self, now: Instant) -> Duration {
         self.steps.iter().sum::<Duration>() + self.step + self.stopped.map_or(Duration::ZERO, |it| now - it)
     }
@@ -37,7 +49,7 @@ impl Lag {
         if self.bytes >= STEP_BYTES {
             self.bytes -= STEP_BYTES;
             self.steps.push_back(std::mem::take(&mut self.step));
-            if self.steps.len() > STEPS {
+            if self.steps.len() > self.most_steps {
                 self.steps.pop_front();
             }
         }

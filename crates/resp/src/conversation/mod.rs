@@ -52,7 +52,9 @@ use keelbox_enclave::{Error, Front, Fronts, Strain, Traffic};
 use keelbox_machine::level::Levels;
 use tokio::time::Instant;
 
-pub use self::{asking::Ending, inbox::CHUNK_BYTES, multi::discarded, outage::Credentials};
+pub use self::{
+    asking::Ending, inbox::CHUNK_BYTES, lag::OUTPOSTS_UNREAD_BYTES, multi::discarded, outage::Credentials,
+};
 use self::{
     asking::{Asked, Exchange, HASTE},
     doubt::Numbering,

@@ -11,6 +11,7 @@ use super::{
     dispatch::{Cause, Taken},
     flight::Arrival,
     inbox::{CHUNK_BYTES, Inbox},
+    lag::Lag,
     library::TimeOut,
 };
 use crate::{
@@ -63,7 +64,7 @@ impl Conversation {
         let is_stopped = !may_read && self.parser.is_within_request() && !self.is_owed();
         if is_stopped {
             self.clock.is_past(now + MAX_LAG.saturating_sub(self.lag()));
-            self.flight.lag.get_or_insert_default();
+            self.flight.lag.get_or_insert_with(|| Box::new(Lag::new(self.habitat)));
         }
         self.flight.lag.iter_mut().for_each(|lag| lag.note_stop(is_stopped, now));
         match may_read {

@@ -165,6 +165,11 @@ impl Link {
         (self.order, self.pushed, self.is_lagging) = (Some(order), Some(now), false);
     }
 
+    /// Whether the owner has not been told to run the last batch, since its words are still being sent.
+    pub fn is_within_order(&self) -> bool {
+        self.order.is_some()
+    }
+
     /// Sends what it has room for of a long batch that is still coming.
     pub fn send_ahead(&mut self, Draft { number, commands, words }: Draft, dialect: Dialect) {
         let is_sent = self.takes_orders() && self.encode(number, commands, words, dialect);

@@ -95,6 +95,8 @@ impl Door {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.set_nodelay(true)?;
+        // Linux doubles it.
+        socket.set_recv_buffer_size(keelbox_resp::OUTPOSTS_UNREAD_BYTES as u32 / 2)?;
         socket.bind(address)?;
         let (listener, events) = (socket.listen(BACKLOG)?.into_std()?, epoll::create(CreateFlags::CLOEXEC)?);
         epoll::add(&events, &listener, EventData::new_u64(LISTENER), EventFlags::IN)?;

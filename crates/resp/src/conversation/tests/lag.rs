@@ -5,10 +5,13 @@ use crate::batch::Order;
 
 const STEP: Duration = Duration::from_millis(50);
 
+fn client_of(library: &str) -> Driver {
+    Driver::asking(&format!("CLIENT SETINFO LIB-NAME {library}\n"))
+}
+
 /// The way to the owner takes `rate` bytes a second, and the sockets hold `buffered` bytes. Gives the write's order, and when
 /// its client had sent all and so began to time it.
-fn push(library: &str, mebibytes: usize, rate: usize, buffered: usize) -> (Driver, Order, Instant) {
-    let mut driver = Driver::asking(&format!("CLIENT SETINFO LIB-NAME {library}\n"));
+fn push(mut driver: Driver, mebibytes: usize, rate: usize, buffered: usize) -> (Driver, Order, Instant) {
     let value = "x".repeat(1 << 16);
     let words = Vec::from_iter(["RPUSH", "list"].into_iter().chain(vec![&value[..]; 16 * mebibytes]));
     let (request, mut read, mut forwarded, mut sent) = (array(&words), 0, 0, None);
@@ -39,7 +42,7 @@ fn a_long_write_on_a_slow_way_is_due_within_four_seconds_of_its_clients_last_byt
         for (mebibytes, rate) in
             [(3, 500_000), (3, 1_000_000), (20, 500_000), (20, 3_000_000), (40, 6_000_000)]
         {
-            let (driver, order, sent) = push(library, mebibytes, rate, 9 << 20);
+            let (driver, order, sent) = push(client_of(library), mebibytes, rate, 9 << 20);
             let (due, read) = (order.deadline - sent, driver.around.now - sent);
             assert!(due <= PATIENCE && read < PATIENCE, "{library} {mebibytes} {rate}: {due:?} {read:?}");
         }
@@ -48,8 +51,17 @@ fn a_long_write_on_a_slow_way_is_due_within_four_seconds_of_its_clients_last_byt
 
 #[test]
 fn a_way_that_keeps_moving_carries_a_write_of_any_length() {
-    let (driver, order, _) = push("redis-py", 60, 6_000_000, 9 << 20);
+    let (driver, order, _) = push(client_of("redis-py"), 60, 6_000_000, 9 << 20);
     assert!(order.terms.may_write && order.deadline > driver.around.now + 2 * SECOND);
+}
+
+/// B3411
+#[test]
+fn connects_small_sockets_leave_a_long_write_time_on_a_way_of_16_mbit() {
+    let mut driver = client_of("redis-py");
+    driver.conversation.habitat = Habitat::Outpost;
+    let (driver, order, sent) = push(driver, 12, 2_000_000, (4 << 20) + OUTPOSTS_UNREAD_BYTES);
+    assert!(order.deadline > driver.around.now + 3 * SECOND / 2 && order.deadline <= sent + PATIENCE);
 }
 
 /// B3401
