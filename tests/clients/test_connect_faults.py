@@ -260,7 +260,7 @@ def test_it_follows_a_reload_and_lets_the_old_process_end(labs: Labs) -> None:
             assert lab.reload(host).wait(60)
 
 
-@pytest.mark.bug("B3122", open="shut out")
+@pytest.mark.bug("B3122")
 def test_a_hung_relay_costs_no_error_at_the_limit_on_connections(labs: Labs) -> None:
     lab = labs.start()
     [tenant] = lab.tenants

@@ -127,9 +127,12 @@ impl Pace {
         *self.most_connections.lock() = limits.connections;
     }
 
-    pub(crate) fn take_place(self: &Arc<Self>) -> Result<Place, Error> {
+    pub(crate) fn take_place(self: &Arc<Self>, spare: u64) -> Result<Place, Error> {
         let most = self.most_connections.lock().map_or(u64::MAX, NonZeroU64::get);
-        match self.connections.fetch_update(Relaxed, Relaxed, |open| (open < most).then_some(open + 1)) {
+        match self
+            .connections
+            .fetch_update(Relaxed, Relaxed, |open| (open < most.saturating_add(spare)).then_some(open + 1))
+        {
             Ok(_) => Ok(Place(self.clone())),
             Err(_) => Err(too_many_connections(most)),
         }
@@ -278,9 +281,11 @@ mod tests {
     #[test]
     fn a_connection_that_ends_leaves_its_place_to_another() {
         let pace = pace(0, 0, 2, Instant::now());
-        let (first, _second) = (pace.take_place().unwrap(), pace.take_place().unwrap());
-        assert_eq!((pace.take_place().err(), pace.has_rates()), (Some(too_many_connections(2)), false));
-        drop(first);
-        assert!(pace.take_place().is_ok());
+        let (first, _second) = (pace.take_place(0).unwrap(), pace.take_place(0).unwrap());
+        assert_eq!((pace.take_place(0).err(), pace.has_rates()), (Some(too_many_connections(2)), false));
+        let spare = pace.take_place(1).unwrap();
+        assert!(pace.take_place(1).is_err());
+        drop((first, spare));
+        assert!(pace.take_place(0).is_ok());
     }
 }

@@ -8,7 +8,7 @@ mod transfers;
 mod ungated;
 
 use std::{
-    sync::{Arc, OnceLock, Weak},
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -64,7 +64,7 @@ pub struct Session {
 #[derive(Default)]
 struct Seat {
     _permit: Option<OwnedSemaphorePermit>,
-    place: OnceLock<Place>,
+    place: parking_lot::Mutex<Option<Place>>,
 }
 
 /// Stands for the requests that had arrived when [`Session::arrived`] was called.
@@ -87,7 +87,7 @@ impl Session {
         let time = ledger.heard_time(ledger.group_of(tenant.name())).clone();
         let share = tenant.0.env.shares.of(tenant.name().as_str());
         let pass = access.stranger.clone();
-        let seat = Arc::new(Seat { _permit: Some(seat), place: OnceLock::new() });
+        let seat = Arc::new(Seat { _permit: Some(seat), place: None.into() });
         Self { tenant, access, pass, may_write: false, share, time, meter, seat }
     }
 
@@ -111,11 +111,22 @@ impl Session {
 
     /// Counts the session towards the tenant's limit on connections, if it is not yet. Call it once a client has proved a secret.
     pub fn take_place(&self) -> Result<(), Error> {
-        if self.seat.place.get().is_none() {
-            let _ = self.seat.place.set(self.pace().take_place()?);
+        self.take_place_beyond(0)
+    }
+
+    /// The same, with so many `spare` places above the limit.
+    pub fn take_place_beyond(&self, spare: u64) -> Result<(), Error> {
+        let mut place = self.seat.place.lock();
+        if place.is_none() {
+            *place = Some(self.pace().take_place(spare)?);
             self.fronts().watch(self.name(), &self.meter);
         }
         Ok(())
+    }
+
+    /// For a connection that has been replaced, and may take long to close.
+    pub fn leave_place(&self) {
+        *self.seat.place.lock() = None;
     }
 
     /// Where a front end counts what its clients see.

@@ -20,6 +20,8 @@ use crate::{Server, tunnel::spurs};
 const WHERE: u32 = u32::MAX - 1;
 /// A process's id and the spur's number follow, and then the spur.
 const SPUR: u32 = u32::MAX;
+/// No secret has it. It stands before and behind a process's id, which goes ahead of the secret.
+const MARK: char = '\0';
 /// A client that is silent for this long is gone.
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 
@@ -64,6 +66,20 @@ impl Bearings {
 /// The first bytes of the spur with this `number`, of the process with this `id`.
 pub fn spur(id: RunId, number: u64) -> Vec<u8> {
     [&SPUR.to_be_bytes()[..], &id.0, &number.to_be_bytes()].concat()
+}
+
+/// What the process with this `id` puts ahead of its secret, once it has had a spur.
+pub fn name_tag(id: RunId) -> String {
+    format!("{MARK}{}{MARK}", u128::from_be_bytes(id.0))
+}
+
+/// The id that a login has given, if any, and the secret itself.
+pub fn split_secret(given: &[u8]) -> (Option<RunId>, &[u8]) {
+    let parts = || {
+        let (id, secret) = str::from_utf8(given).ok()?.strip_prefix(MARK)?.split_once(MARK)?;
+        Some((Some(RunId(id.parse::<u128>().ok()?.to_be_bytes())), secret.as_bytes()))
+    };
+    parts().unwrap_or((None, given))
 }
 
 /// Answers the preface. Returns what it has read of the protocol of volumes, unless the connection has been a spur.

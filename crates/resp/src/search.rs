@@ -14,6 +14,7 @@ use crate::{
     Server,
     conversation::Credentials,
     parser::Limits,
+    preface::split_secret,
     route::Route,
     runner::Runner,
     tunnel::{Link, Ticket},
@@ -45,6 +46,7 @@ pub async fn log_in(
     assurance: Assurance,
     arrival: FenceCount,
 ) -> Result<Session, Error> {
+    let (_, secret) = split_secret(secret);
     match assurance {
         Assurance::HandedOn => tenant.login_unconfirmed(secret).await,
         Assurance::Read(newest) => tenant.login_after(secret, tenant.fenced_since(arrival).or(newest)).await,
@@ -76,7 +78,7 @@ pub async fn search(
                     Err(error @ Error::Fenced(_)) if !tenant.is_dead_end() => error,
                     session => {
                         let session = session?;
-                        client.map(|_| session.take_place()).transpose()?;
+                        client.map(|_| server.spurs.take_place(&session, &secret)).transpose()?;
                         let history = session.history().await;
                         let mut runner = Runner::new(server, session, client.unwrap_or((run, 0)));
                         history.into_iter().for_each(|history| runner.sit(history));

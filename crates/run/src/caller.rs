@@ -1,6 +1,9 @@
 //! One connection to a host's records port: its handshake, its login, and the way straight to the tenant's owner.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+};
 
 use futures::{FutureExt, future::select_ok};
 use keelbox_machine::{
@@ -76,6 +79,8 @@ pub struct Caller {
     pub login: Login,
     /// It replaces the login's.
     secret: Mutex<String>,
+    /// It goes ahead of the secret, once `keelbox connect` has had a spur.
+    pub name_tag: OnceLock<String>,
     tls: TlsConnector,
 }
 
@@ -96,7 +101,7 @@ impl Caller {
             return Err(Lost("no address was given".into()));
         }
         let tls = Arc::new(tls_builder().with_root_certificates(roots).with_no_client_auth()).into();
-        Ok(Self { machine, secret: login.secret.clone().into(), login, tls })
+        Ok(Self { machine, secret: login.secret.clone().into(), login, name_tag: OnceLock::new(), tls })
     }
 
     /// A name may stand for several hosts. They come in an order that the resolver cannot shuffle.
@@ -159,12 +164,13 @@ impl Caller {
     /// The file is read only once the secret has ended, so one that is being written does no harm.
     async fn authenticate(&self, stream: &mut Stream) -> Result<String, End> {
         let (Login { tenant, secret_file, .. }, secret) = (&self.login, self.secret.lock().clone());
-        match (command(stream, &["AUTH", tenant, &secret]).await, secret_file) {
+        let given = |secret: &str| self.name_tag.get().cloned().unwrap_or_default() + secret;
+        match (command(stream, &["AUTH", tenant, &given(&secret)]).await, secret_file) {
             (Err(End::Denied(Error::WrongSecret, why)), Some(file)) => {
                 let unread = |error| End::Denied(Error::WrongSecret, Lost(format!("{why}; {error:#}")));
                 let secret = file.read_again().map_err(unread)?;
                 self.secret.lock().clone_from(&secret);
-                command(stream, &["AUTH", tenant, &secret]).await.map(|_| secret)
+                command(stream, &["AUTH", tenant, &given(&secret)]).await.map(|_| secret)
             }
             (outcome, _) => outcome.map(|_| secret),
         }

@@ -106,6 +106,11 @@ impl Outpost {
         spur
     }
 
+    /// A login with this ahead of its secret is let in although the last spur still counts against the tenant's limit.
+    pub fn name_tag(&self) -> String {
+        preface::name_tag(self.id)
+    }
+
     /// There is no spur. Requests wait for one, unless there is a `refusal` that is no older than they are.
     pub fn detach(&self, refusal: Option<DatedRefusal>) {
         self.stand(Standing::Seeking(refusal));

@@ -114,7 +114,7 @@ pub async fn serve(
             None => server.enclave.tenant(&name).await?,
         };
         let session = crate::search::log_in(&tenant, &secret, assurance, arrival).await?;
-        ticket.map(|_| session.take_place()).transpose()?;
+        ticket.map(|_| server.spurs.take_place(&session, &secret)).transpose()?;
         client.admit(session.share())?;
         Ok::<_, Error>((session.history().await?, session))
     };

@@ -108,6 +108,7 @@ impl Keeper {
     /// Fails if the first login does, or if the secret has ended and no file can bring another.
     pub async fn run(&self) -> Result<Infallible, Lost> {
         let mut found = self.first_contact().await?;
+        self.search.caller.name_tag.get_or_init(|| self.outpost.name_tag());
         loop {
             let Found { stream, host, dialled, admission, owner } = found;
             let spur = self.outpost.attach(stream, admission.secret.into(), dialled).await;
