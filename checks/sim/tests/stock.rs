@@ -300,7 +300,7 @@ fn only_a_crowded_trunk_outlasts_a_long_silence() {
 /// B3052
 #[test]
 fn a_queue_of_seconds_on_the_way_to_an_owner_leaves_no_write_in_doubt() {
-    for delay in [300, 600] {
+    for delay in [300, 600, 750, 900, 1100] {
         let mut client = Relayed::new(0);
         client.congest(delay);
         let replies = client.stream(200, Duration::from_millis(50));

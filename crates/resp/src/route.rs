@@ -91,6 +91,11 @@ impl Route {
                     }
                 })?;
                 conversation.next_card(|| link.takes_card()).into_iter().for_each(|card| link.show(card));
+                if !conversation.has_sent_any()
+                    && let Some(trip) = link.crowded_trip(now)
+                {
+                    has_moved |= conversation.turn_down_hopeless(trip);
+                }
                 // More batches would only be in doubt with those that have gone. The answers to those end the wait.
                 let is_stalled = conversation.has_sent_any()
                     && conversation.unanswered_since().is_some_and(|since| link.is_stalled(since, now));

@@ -180,7 +180,7 @@ impl Trunks {
                     Opener::Newest(opener) => opener.open(name, &share, side).await?,
                     Opener::Level9(opener) => opener.open(name, &share, side).await?,
                 };
-                io::Result::Ok((end, (trunk.run, tether, times)))
+                io::Result::Ok((end, (trunk.run, tether.accepted(), times)))
             };
             match opened.await {
                 Ok(opened) => return Ok(opened),

@@ -58,7 +58,7 @@ impl Spur {
     /// A tunnel that the owner has accepted.
     pub async fn open(self: &Arc<Self>) -> io::Result<(Stream, Tether)> {
         let (tether, side) = Tether::new(&self.clock, &self.watchers, self.clone());
-        Ok((self.opener.open(&self.name, &self.share, side).await?.0, tether))
+        Ok((self.opener.open(&self.name, &self.share, side).await?.0, tether.accepted()))
     }
 
     /// Cancelled once it is to get no more tunnels. Those that it has may still be getting answers.

@@ -13,7 +13,8 @@ use std::{
 
 use tokio::time::Instant;
 
-use super::{Side, clock::OwnersClock, presence::PAUSE};
+use super::{Side, clock::OwnersClock, crowding::CROWDED_GAP, presence::PAUSE};
+use crate::PATIENCE;
 
 /// Counts the tunnels of one trunk that watch its owner. Cheap to clone.
 #[derive(Clone, Default)]
@@ -49,6 +50,8 @@ impl Drop for Watcher {
 /// Dropping it changes nothing.
 pub struct Tether {
     clock: OwnersClock,
+    /// When the tunnel was opened, and how long the owner's acceptance took.
+    opened: (Instant, Duration),
     watcher: Arc<Watcher>,
 }
 
@@ -62,7 +65,17 @@ impl Tether {
         let watcher = Arc::new(Watcher { all: all.clone(), is_resting: true.into() });
         watcher.set_resting(false);
         let side = Side::Relay { _keeps_open: Box::new((trunk, watcher.clone())) };
-        (Self { clock: clock.clone(), watcher }, side)
+        (Self { clock: clock.clone(), opened: (Instant::now(), Duration::ZERO), watcher }, side)
+    }
+
+    pub(super) fn accepted(self) -> Self {
+        Self { opened: (self.opened.0, self.opened.0.elapsed()), ..self }
+    }
+
+    /// The round trip of a crowded path, while the tunnel is new enough to know it.
+    pub fn crowded_trip(&self, now: Instant) -> Option<Duration> {
+        let (opened, trip) = self.opened;
+        (now < opened + trip + PATIENCE && self.gap() >= CROWDED_GAP).then_some(trip)
     }
 
     /// What the owner's clock shows at least, once `moment` has come here. [`Relayer::moment`](super::Relayer::moment)

@@ -159,6 +159,21 @@ impl Conversation {
         can_answer
     }
 
+    /// Refuses the oldest requests, of which the owner has none, if its answers to their writes would come too late. They would
+    /// then be in doubt, though it had refused them. Says whether there were any.
+    pub fn turn_down_hopeless(&mut self, trip: Duration) -> bool {
+        let mut has_answered = false;
+        while self.doubts == 0
+            && self.waiting_since().is_some_and(|since| self.clock.now + trip >= since + PATIENCE)
+            && matches!(self.asked[0].batch.kind, Kind::Commands | Kind::Exec(_))
+            && self.awaits_write()
+        {
+            self.stand_in(&Error::try_again("overloaded: the way to the tenant's owner is too slow"));
+            has_answered = true;
+        }
+        has_answered
+    }
+
     /// Says whether anything has happened.
     pub(super) fn turn_down_overdue(&mut self) -> bool {
         match self.owner {

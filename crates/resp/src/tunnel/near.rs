@@ -4,6 +4,7 @@ use std::{
     future::poll_fn,
     io,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -154,6 +155,10 @@ impl Link {
 
     pub fn show(&mut self, card: crate::stay::roll::Card) {
         self.wire.put(&ToOwner::Card(card));
+    }
+
+    pub fn crowded_trip(&self, now: Instant) -> Option<Duration> {
+        self.tether.as_ref()?.crowded_trip(now)
     }
 
     /// When a crowded path is due another short batch.
