@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::{AbortHandle, Abortable};
+use futures::future::{AbortHandle, Abortable, select_all};
 use keelbox_machine::{Listener, Stream};
 use parking_lot::Mutex;
 use rustls::ServerConfig;
@@ -22,10 +22,10 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     Charge, Exhausted, Share, Shares,
-    lobby::{Lobby, MAX_WAITING, Source},
+    lobby::{DROPPED_PER_ARRIVAL, Lobby, MAX_WAITING, Source},
     outlet::Outlet,
-    processor::{grow_old, in_slices},
-    socket::Socket,
+    processor::{Age, await_next_turn, grow_old, in_slices},
+    socket::{Newcomer, Socket},
     sockets::Ticket,
 };
 
@@ -42,9 +42,10 @@ const YOUNG_BYTES: usize = 96 << 10;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// The pause after `accept` fails, which it does when the process is out of descriptors.
 const ACCEPT_RETRY: Duration = Duration::from_millis(20);
-/// After this many connections, the logins that are waiting for the processor go first. Accepting is far cheaper than
-/// a handshake, so a crowd would otherwise fill the strangers' budget and have each login closed before its turn.
+/// After so many connections have been accepted, the host's other tasks have the thread.
 const CONNECTIONS_PER_TURN: u64 = 32;
+/// So many places in the processor's queue are kept for the lobby. With few, each handshake would wait for a round of the tenants.
+const USHERS: usize = 32;
 /// A stranger that is refused again and again waits longer each time, so that it cannot crowd out logins.
 const REFUSAL_DELAY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(2));
 
@@ -210,6 +211,12 @@ impl Share {
     }
 }
 
+/// Where one port's connections wait.
+struct Hall {
+    lobby: Mutex<Lobby<(Newcomer, Ticket)>>,
+    arrived: Notify,
+}
+
 impl Shares {
     /// Accepts TLS clients forever, and runs `handler` for each in a task of its own. Until the handler calls
     /// [`Client::admit`], it may be dropped at any await. Dropping this future closes the port, and leaves open
@@ -219,50 +226,54 @@ impl Shares {
         H: Fn(Stream, Client) -> F + Clone + Send + 'static,
         F: Future<Output = ()> + Send + 'static,
     {
-        let (acceptor, lobby, arrived) =
-            (TlsAcceptor::from(tls), Arc::new(Mutex::new(Lobby::new(MAX_WAITING))), Notify::new());
-        let (lobby, arrived) = (&lobby, &arrived);
-        let greet = async move {
-            let mut last_turn = None;
-            for greeted in 1_u64.. {
-                let (turn, (stream, ticket)) = loop {
-                    let next = lobby.lock().pop();
-                    match next {
-                        Some(next) => break next,
-                        None => arrived.notified().await,
-                    }
-                };
-                let (acceptor, handler, lobby) = (acceptor.clone(), handler.clone(), Arc::downgrade(lobby));
-                let note =
-                    move |has_gone| lobby.upgrade().iter().for_each(|it| it.lock().note(turn, has_gone));
-                self.start(stream, turn.source, false, move |socket, client| async move {
-                    let _ticket = ticket;
-                    // Boxed, so that neither takes room in the task while the other runs.
-                    match Box::pin(timeout(HANDSHAKE_LIMIT, shake_hands(acceptor, socket, note))).await {
-                        Ok(Ok(stream)) => Box::pin(handler(stream, client)).await,
-                        Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
-                        Err(_) => tracing::debug!("a TLS handshake timed out"),
-                    }
-                });
-                if greeted.is_multiple_of(CONNECTIONS_PER_TURN) {
-                    // A new task is the last of the young ones. Waiting for the turn before leaves some always ready,
-                    // without which they would lose their part of the processor. The rest wait in the lobby.
-                    if let Some(turn) = last_turn.replace(self.0.strangers_share.spawn(async {})) {
-                        let _ = turn.await;
-                    }
+        let hall = Arc::new(Hall { lobby: Mutex::new(Lobby::new(MAX_WAITING)), arrived: Notify::new() });
+        let ushers = Vec::from_iter((0..USHERS).map(|_| {
+            let usher = self.clone().usher(hall.clone(), tls.clone().into(), handler.clone());
+            in_slices(&self.0.strangers_share, |_| None, Age::Usher, usher)
+        }));
+        tokio::select! {
+            biased;
+            () = self.fill_lobby(&*listener, &hall) => {}
+            (outcome, ..) = select_all(ushers.into_iter().map(Box::pin)) => outcome.expect("an usher never ends"),
+        }
+    }
+
+    /// Lets one client in at each of its turns. It chooses only then, so no client's time runs out in a second line. Nor can a crowd
+    /// fill the strangers' budget, and have each login closed before its turn.
+    async fn usher<H, F>(self, hall: Arc<Hall>, acceptor: TlsAcceptor, handler: H)
+    where
+        H: Fn(Stream, Client) -> F + Clone + Send + 'static,
+        F: Future<Output = ()> + Send + 'static,
+    {
+        loop {
+            let next = hall.lobby.lock().pop();
+            let Some((source, (newcomer, ticket))) = next else {
+                hall.arrived.notified().await;
+                continue;
+            };
+            let (acceptor, handler, left_hall) = (acceptor.clone(), handler.clone(), Arc::downgrade(&hall));
+            let (came, waited) = (newcomer.came, newcomer.came.elapsed());
+            self.start(newcomer, source, false, move |socket, client| async move {
+                let _ticket = ticket;
+                // Boxed, so that neither takes room in the task while the other runs.
+                match Box::pin(timeout(HANDSHAKE_LIMIT, shake_hands(acceptor, socket))).await {
+                    Ok(Ok(stream)) => Box::pin(handler(stream, client)).await,
+                    Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
+                    Err(_) => tracing::debug!("a TLS handshake timed out"),
                 }
-            }
-        };
-        tokio::join!(biased; self.fill_lobby(&*listener, lobby, arrived), greet);
+                // It has waited for longer than it has stayed. A line can be just too long, though nobody gives up in it.
+                if came.elapsed() < 2 * waited
+                    && let Some(hall) = left_hall.upgrade()
+                {
+                    hall.lobby.lock().save_turn(source);
+                }
+            });
+            await_next_turn().await;
+        }
     }
 
     /// Leaves nobody in the system's queue, where all sources would wait in one line.
-    async fn fill_lobby(
-        &self,
-        listener: &dyn Listener,
-        lobby: &Mutex<Lobby<(Stream, Ticket)>>,
-        arrived: &Notify,
-    ) {
+    async fn fill_lobby(&self, listener: &dyn Listener, Hall { lobby, arrived }: &Hall) {
         let make_room = || {
             if !lobby.lock().close_one() {
                 self.0.strangers.close_one();
@@ -274,8 +285,13 @@ impl Shares {
                     if self.0.sockets.are_all_open() {
                         make_room();
                     }
-                    lobby.lock().push(Source::new(address), (stream, self.0.sockets.ticket()));
+                    let source = Source::new(address);
+                    lobby.lock().push(source, (Newcomer::new(stream), self.0.sockets.ticket()));
                     arrived.notify_one();
+                    for _ in 0..DROPPED_PER_ARRIVAL {
+                        // It is closed outside the lock.
+                        let _gone = lobby.lock().take_gone(source, |(newcomer, _)| newcomer.has_gone());
+                    }
                 }
                 Err(error) => {
                     tracing::warn!(%error, address = listener.address(), "cannot accept a connection");
@@ -294,14 +310,14 @@ impl Shares {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        self.start(stream, Source::default(), true, |socket, client| {
+        self.start(Newcomer::new(stream), Source::default(), true, |socket, client| {
             Box::pin(handler(Box::new(socket), client))
         });
     }
 
     fn start<F>(
         &self,
-        stream: Stream,
+        newcomer: Newcomer,
         source: Source,
         is_relayed: bool,
         handler: impl FnOnce(Socket, Client) -> F,
@@ -325,7 +341,7 @@ impl Shares {
             payer: Mutex::new(payer),
             refusal_delay: Mutex::default(),
         }));
-        let work = handler(Socket::new(stream, client.clone()), client.clone());
+        let work = handler(Socket::new(newcomer, client.clone()), client.clone());
         let closing = Closing(client);
         let next_payer = move |last: &Share| {
             let Closing(client) = &closing;
@@ -336,23 +352,19 @@ impl Shares {
             };
             (share.0.id != last.0.id).then(|| share.clone())
         };
-        tokio::spawn(Abortable::new(in_slices(&self.0.strangers_share, next_payer, source, work), closed));
+        tokio::spawn(Abortable::new(
+            in_slices(&self.0.strangers_share, next_payer, Age::Old(source), work),
+            closed,
+        ));
     }
 }
 
-/// A client that has given up while it waited costs no handshake. Otherwise a queue that had once outlasted its
-/// clients' patience would serve nobody else, and never shorten.
+/// A client that has given up while it waited costs no handshake.
 ///
 /// Tasks share their runner's budget with the runtime. A handshake that found it spent would lose its turn, and
 /// be closed to make room for newer ones. It can do without, since TLS limits what a handshake reads.
-async fn shake_hands(
-    acceptor: TlsAcceptor,
-    mut socket: Socket,
-    note_if_gone: impl FnOnce(bool),
-) -> io::Result<Stream> {
-    let open = unconstrained(socket.require_open()).await;
-    note_if_gone(open.is_err());
-    open?;
+async fn shake_hands(acceptor: TlsAcceptor, mut socket: Socket) -> io::Result<Stream> {
+    unconstrained(socket.require_open()).await?;
     let client = socket.client.clone();
     Ok(Box::new(Outlet::new(unconstrained(acceptor.accept(socket)).await?, client)))
 }
@@ -404,6 +416,30 @@ mod tests {
         }
     }
 
+    /// The last of the `backlog` is accepted first. Every handshake fails.
+    fn open_door(shares: &Shares, backlog: Vec<DuplexStream>) {
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let tls =
+            ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
+        let tls = tls.with_no_client_auth().with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
+        let (shares, listener) = (shares.clone(), Box::new(Backlog(Mutex::new(backlog))));
+        tokio::spawn(async move { shares.accept(listener, Arc::new(tls), |_, _| async {}).await });
+    }
+
+    /// B3047
+    #[tokio::test]
+    async fn clients_that_have_gone_are_dropped_by_later_arrivals_and_take_no_turn() {
+        let shares = Shares::new(Machine::os(), 1 << 30);
+        let (mut crowd, backlog): (Vec<_>, _) = (0..2000).map(|_| tokio::io::duplex(64)).unzip();
+        for client in &mut crowd {
+            client.write_all(b"not a greeting").await.unwrap();
+        }
+        crowd.truncate(1);
+        open_door(&shares, backlog);
+        crowd[0].read_u8().await.unwrap();
+        assert!(shares.0.clients.load(Relaxed) <= 1 + 2000 / CONNECTIONS_PER_TURN);
+    }
+
     #[tokio::test]
     async fn a_crowd_beyond_the_strangers_budget_is_served_and_not_closed_while_it_waits() {
         let shares = Shares::new(Machine::os(), 9 * 256 * STRANGER_STEP_BYTES);
@@ -411,12 +447,7 @@ mod tests {
         for client in &mut crowd {
             client.write_all(b"not a greeting").await.unwrap();
         }
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let tls =
-            ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
-        let tls = tls.with_no_client_auth().with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
-        let listener = Box::new(Backlog(Mutex::new(backlog)));
-        tokio::spawn(async move { shares.accept(listener, Arc::new(tls), |_, _| async {}).await });
+        open_door(&shares, backlog);
         // One that had its turn is sent an alert. One that was closed to make room is sent nothing.
         for client in &mut crowd {
             client.read_u8().await.unwrap();
@@ -432,9 +463,14 @@ mod tests {
             if hangs_up {
                 ours.shutdown().await.unwrap();
             }
-            shares.start(Box::new(theirs), Source::default(), false, |mut socket, _| async move {
-                tell.send((socket.require_open().await.is_err(), socket.read_u8().await.ok())).unwrap();
-            });
+            shares.start(
+                Newcomer::new(Box::new(theirs)),
+                Source::default(),
+                false,
+                |mut socket, _| async move {
+                    tell.send((socket.require_open().await.is_err(), socket.read_u8().await.ok())).unwrap();
+                },
+            );
             assert_eq!(told.await.unwrap(), (hangs_up, Some(7)));
         }
     }

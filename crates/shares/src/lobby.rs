@@ -5,16 +5,21 @@
 //!
 //! A source's oldest goes first. But once the line is longer than its clients' patience, each turn would come just as its
 //! client gives up, and nobody would get in. So the turn of one that has gone passes to the source's newest. That delays
-//! the others no more than if it had stayed. If every such turn passed, though, a crowd that keeps hanging up would hold the
-//! line still, and a patient client would never reach its head. So only a few pass for each oldest that is still there.
+//! the others no more than if it had stayed. Only a few pass in a row, so a patient client is served once it is the oldest.
+//!
+//! Each arrival drops some that have gone. So however little time the host has for handshakes, those never fill the line.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     net::{IpAddr, Ipv6Addr},
 };
 
-/// In a storm the oldest client is about to give up, so its handshake is wasted. With three, that is one in four.
-const PASSED_PER_OLDEST: usize = 3;
+/// In a storm the oldest client is about to give up, so its handshake is wasted. With seven, that is one in eight.
+const PASSED_PER_OLDEST: usize = 7;
+/// So that the line is soon in order again once its clients have stopped giving up.
+const MAX_SAVED_TURNS: usize = 64;
+/// More than one, so that the line gains on any crowd.
+pub(crate) const DROPPED_PER_ARRIVAL: usize = 2;
 /// For each port. Twice a tenant's connections, since they may all come at once.
 pub(crate) const MAX_WAITING: usize = 8192;
 
@@ -49,15 +54,18 @@ pub(crate) struct Lobby<T> {
 #[derive(Default)]
 struct SpareTurns {
     saved: usize,
-    /// So many of its next turns go to its newest.
+    /// So many have gone to its newest since its oldest had one.
     passed_on: usize,
 }
 
-/// Whose turn a connection has had.
-#[derive(Clone, Copy)]
-pub(crate) struct Turn {
-    pub source: Source,
-    is_passed_on: bool,
+impl SpareTurns {
+    /// Says whether the source's next turn is one of these.
+    fn pass_on(&mut self) -> bool {
+        let passes = self.saved > 0 && self.passed_on < PASSED_PER_OLDEST;
+        (self.saved, self.passed_on) =
+            if passes { (self.saved - 1, self.passed_on + 1) } else { (self.saved, 0) };
+        passes
+    }
 }
 
 impl<T> Lobby<T> {
@@ -86,31 +94,33 @@ impl<T> Lobby<T> {
         }
     }
 
-    /// Says whether a client had hung up by the time that its turn came.
-    pub fn note(&mut self, Turn { source, is_passed_on }: Turn, has_gone: bool) {
-        if is_passed_on || !self.queues.contains_key(&source) {
-            return;
-        }
-        let spare = self.spare_turns.entry(source).or_default();
-        if has_gone {
-            spare.saved += 1;
-        } else {
-            let turns = spare.saved.min(PASSED_PER_OLDEST);
-            (spare.saved, spare.passed_on) = (spare.saved - turns, spare.passed_on + turns);
+    /// Takes out a source's oldest if that `has_gone`. It leaves the newest, and so the source keeps its place among the others.
+    pub fn take_gone(&mut self, source: Source, has_gone: impl FnOnce(&mut T) -> bool) -> Option<T> {
+        let queue = self.queues.get_mut(&source).filter(|queue| queue.len() > 1)?;
+        has_gone(&mut queue[0]).then(|| {
+            self.save_turn(source);
+            self.take(source, VecDeque::pop_front)
+        })
+    }
+
+    /// One of the source's clients seems to have given up, in the line or just after it.
+    pub fn save_turn(&mut self, source: Source) {
+        if self.queues.contains_key(&source) {
+            let spare = self.spare_turns.entry(source).or_default();
+            spare.saved = MAX_SAVED_TURNS.min(spare.saved + 1);
         }
     }
 
     /// A connection of the source whose turn it is.
-    pub fn pop(&mut self) -> Option<(Turn, T)> {
+    pub fn pop(&mut self) -> Option<(Source, T)> {
         let source = self.turns.pop_front()?;
-        let spare = self.spare_turns.get_mut(&source).filter(|it| it.passed_on > 0);
-        let is_passed_on = spare.map(|it| it.passed_on -= 1).is_some();
-        let end = if is_passed_on { VecDeque::pop_back } else { VecDeque::pop_front };
-        let connection = self.take(source, end);
+        let is_passed_on = self.spare_turns.get_mut(&source).is_some_and(SpareTurns::pass_on);
+        let connection =
+            self.take(source, if is_passed_on { VecDeque::pop_back } else { VecDeque::pop_front });
         if self.queues.contains_key(&source) {
             self.turns.push_back(source);
         }
-        Some((Turn { source, is_passed_on }, connection))
+        Some((source, connection))
     }
 
     /// Drops the oldest connection of the source that has the most, and says whether there was one.
@@ -140,7 +150,7 @@ impl<T> Lobby<T> {
 
 #[cfg(test)]
 mod tests {
-    use std::{cmp::Reverse, collections::BinaryHeap};
+    use std::{cmp::Reverse, collections::BinaryHeap, net::Ipv4Addr};
 
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -159,48 +169,52 @@ mod tests {
                 lobby.push(quiet, 0);
             }
         }
-        let order: Vec<_> = std::iter::from_fn(|| lobby.pop()).map(|(turn, it)| (turn.source, it)).collect();
+        let order: Vec<_> = std::iter::from_fn(|| lobby.pop()).collect();
         assert_eq!((order.len(), order[1]), (MAX_WAITING, (source("10.0.0.1"), 0)));
         assert_eq!((order[0].1, order[2].1), (MAX_WAITING + 2, MAX_WAITING + 3));
     }
 
-    /// The milliseconds until 4,500 clients of one source are in, if that is under a minute. A handshake takes 1.5 ms, and
-    /// its client needs 50 ms more to log in. One that runs out of patience comes back within 100 ms.
-    fn storm(seed: u64, patience_ms: u64) -> Option<u64> {
+    /// The milliseconds until 4,500 clients of so many `sources` are in, if that is under a minute. After its handshake,
+    /// a client needs 50 ms more to log in. One that runs out of patience comes back within 100 ms.
+    fn storm(seed: u64, sources: u32, handshake_micros: u64, patience_ms: u64) -> Option<u64> {
         let (mut lobby, mut random) = (Lobby::new(MAX_WAITING), StdRng::seed_from_u64(seed));
-        let mut dials: BinaryHeap<_> = (0..4500).map(|_| Reverse(random.random_range(0..500_000))).collect();
-        // When each try began, in microseconds, and whether it has got in.
-        let (mut tries, mut judged, mut admitted, mut now) = (Vec::<(u64, bool)>::new(), 0, 0, 0);
+        let mut dials: BinaryHeap<_> =
+            (0..4500).map(|client| Reverse((random.random_range(0..500_000), client))).collect();
+        // When each try began, in microseconds, whose it is, and whether it has got in.
+        let (mut tries, mut judged, mut admitted, mut now) = (Vec::<(u64, u32, bool)>::new(), 0, 0, 0);
         while admitted < 4500 && now < 60_000_000 {
-            while let Some(&(began, is_in)) = tries.get(judged).filter(|it| it.0 + 1000 * patience_ms <= now)
+            while let Some(&(began, client, is_in)) =
+                tries.get(judged).filter(|it| it.0 + 1000 * patience_ms <= now)
             {
                 let again = began + 1000 * patience_ms + random.random_range(0..100_000);
-                dials.extend((!is_in).then_some(Reverse(again)));
+                dials.extend((!is_in).then_some(Reverse((again, client))));
                 judged += 1;
             }
-            while let Some(&Reverse(due)) = dials.peek().filter(|due| due.0 <= now) {
+            while let Some(&Reverse((due, client))) = dials.peek().filter(|due| due.0.0 <= now) {
                 dials.pop();
-                lobby.push(Source::default(), tries.len());
-                tries.push((due, false));
+                let source = Source(Some(Ipv4Addr::from(client % sources).into()));
+                lobby.push(source, tries.len());
+                tries.push((due, client, false));
+                for _ in 0..DROPPED_PER_ARRIVAL {
+                    lobby.take_gone(source, |it| tries[*it].0 + 1000 * patience_ms <= now);
+                }
             }
             now += 30;
-            let Some((turn, number)) = lobby.pop() else { continue };
-            let gives_up = tries[number].0 + 1000 * patience_ms;
-            lobby.note(turn, gives_up <= now);
-            if gives_up <= now {
-                continue;
-            }
-            now += 1500;
-            tries[number].1 = now + 50_000 < gives_up;
-            admitted += usize::from(tries[number].1);
+            let gives_up = |number: usize| tries[number].0 + 1000 * patience_ms;
+            let Some((_, number)) = lobby.pop().filter(|(_, it)| now < gives_up(*it)) else { continue };
+            now += handshake_micros;
+            tries[number].2 = now + 50_000 < gives_up(number);
+            admitted += usize::from(tries[number].2);
         }
         (admitted == 4500).then_some(now / 1000)
     }
 
     #[test]
     fn clients_that_give_up_after_a_second_are_all_in_about_as_soon_as_patient_ones() {
-        for seed in 0..4 {
-            let (patient, hasty) = (storm(seed, 60_000).unwrap(), storm(seed, 1000));
+        let cases = [(1, 1500); 4].into_iter().chain([(1, 8000), (20, 1500), (4500, 1500)]);
+        for (seed, (sources, micros)) in (0..).zip(cases) {
+            let (patient, hasty) =
+                (storm(seed, sources, micros, 60_000).unwrap(), storm(seed, sources, micros, 1000));
             assert!(hasty.is_some_and(|hasty| hasty < patient * 3 / 2), "{hasty:?} against {patient}");
         }
     }
@@ -215,16 +229,17 @@ mod tests {
             while dialled <= now {
                 lobby.push(Source::default(), dialled);
                 dialled += 200;
+                for _ in 0..DROPPED_PER_ARRIVAL {
+                    lobby.take_gone(Source::default(), |came| *came != PATIENT && *came + 100_000 <= now);
+                }
             }
             now += 30;
             assert!(now < PATIENT + 150_000, "it waits about as long as the crowd's clients do");
-            let Some((turn, came)) = lobby.pop() else { continue };
-            if came == PATIENT {
-                break;
+            match lobby.pop() {
+                Some((_, PATIENT)) => break,
+                Some((_, came)) if now < came + 100_000 => now += 1500,
+                _ => {}
             }
-            let has_gone = came + 100_000 <= now;
-            lobby.note(turn, has_gone);
-            now += if has_gone { 0 } else { 1500 };
         }
     }
 

@@ -6,10 +6,14 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BytesMut};
 use futures::FutureExt;
 use keelbox_machine::Stream;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
+    task::coop::unconstrained,
+    time::Instant,
+};
 
 use crate::{Charge, Client, Exhausted, Share, Shed, outlet::UNSENT_BYTES};
 
@@ -18,30 +22,64 @@ const READ_AHEAD_BYTES: usize = 64 << 10;
 /// More than a client's first message in TLS.
 const GREETING_BYTES: usize = 4 << 10;
 
+/// A connection that has had no handshake, and what has been read from it.
+pub(crate) struct Newcomer {
+    pub came: Instant,
+    stream: Stream,
+    greeting: BytesMut,
+}
+
+impl Newcomer {
+    pub fn new(stream: Stream) -> Self {
+        Self { came: Instant::now(), stream, greeting: BytesMut::new() }
+    }
+
+    /// Whether its client has hung up, as far as that shows without a wait. What it has sent can still be read.
+    pub fn has_gone(&mut self) -> bool {
+        reaches_end(&mut self.stream, &mut self.greeting)
+    }
+}
+
+/// Adds to a `greeting` what has come, and says whether the stream ends behind that.
+fn reaches_end(stream: &mut Stream, greeting: &mut BytesMut) -> bool {
+    let mut buffer = [0; GREETING_BYTES];
+    while greeting.len() < GREETING_BYTES {
+        match unconstrained(stream.read(&mut buffer)).now_or_never() {
+            Some(Ok(count @ 1..)) => greeting.extend_from_slice(&buffer[..count]),
+            end => return end.is_some(),
+        }
+    }
+    false
+}
+
 /// Counts what a stranger sends, and reads ahead for a tenant that sends in bulk and has room for it.
 pub(crate) struct Socket {
     stream: Stream,
     pub client: Client,
-    /// What [`Socket::require_open`] has read.
-    greeting: Bytes,
+    /// What was read before the handshake.
+    greeting: BytesMut,
     ahead: Option<(BytesMut, Charge)>,
     /// Held from when the socket is full until it has been flushed.
     unsent: Option<(Share, Shed)>,
 }
 
 impl Socket {
-    pub fn new(stream: Stream, client: Client) -> Self {
-        Self { stream, client, greeting: Bytes::new(), ahead: None, unsent: None }
+    pub fn new(Newcomer { stream, greeting, .. }: Newcomer, client: Client) -> Self {
+        client.note_received(greeting.len());
+        Self { stream, client, greeting, ahead: None, unsent: None }
     }
 
     /// Waits for the client's first bytes, and fails if it has hung up since it sent them. They can still be read.
     pub async fn require_open(&mut self) -> io::Result<()> {
-        let mut greeting = Vec::with_capacity(GREETING_BYTES);
-        self.read_buf(&mut greeting).await?;
-        let more =
-            if greeting.len() < GREETING_BYTES { self.read_buf(&mut greeting).now_or_never() } else { None };
-        self.greeting = greeting.into();
-        if more.transpose()? == Some(0) { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+        let Self { stream, client, greeting, .. } = self;
+        let known_bytes = greeting.len();
+        if known_bytes == 0 {
+            greeting.reserve(GREETING_BYTES);
+            stream.read_buf(greeting).await?;
+        }
+        let has_gone = reaches_end(stream, greeting);
+        client.note_received(greeting.len() - known_bytes);
+        if has_gone { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
     }
 
     /// What a client leaves unread cannot be refused, so its connection ends before that takes other tenants' room.
@@ -76,7 +114,10 @@ impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         let Self { stream, client, greeting, ahead, .. } = self.get_mut();
         if !greeting.is_empty() {
-            into.put_slice(&greeting.split_to(greeting.len().min(into.remaining())));
+            let (read, rest) = greeting.split_at(greeting.len().min(into.remaining()));
+            into.put_slice(read);
+            // A copy, so that nothing is kept once all has been read.
+            *greeting = rest.into();
             return Poll::Ready(Ok(()));
         }
         if let Some((buffer, _)) = ahead {

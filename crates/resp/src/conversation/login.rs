@@ -1,7 +1,7 @@
 //! `AUTH` and `HELLO`.
 
 use bytes::Bytes;
-use keelbox_enclave::{Error, PATIENCE};
+use keelbox_enclave::{Error, OVERDUE, PATIENCE};
 
 use super::{
     Conversation, Stage,
@@ -143,12 +143,18 @@ impl Conversation {
         self.due_login()?.0.credentials.clone()
     }
 
-    /// Ends a login that needs no owner, or a second one that is holding a write up. Says whether it has.
+    /// Ends a login that needs no owner, a second one that is holding a write up, or a slow first one whose client has left with
+    /// nothing behind it. One that closes its side at once may still be reading. Says whether it has.
     pub(super) fn judge_login(&mut self) -> bool {
         let Some((login, arrival)) = self.due_login() else { return false };
-        let deadline = self.flight.since(*arrival) + PATIENCE;
+        let (deadline, stale) = (self.flight.since(*arrival) + PATIENCE, arrival.earliest + OVERDUE);
+        let has_left =
+            self.inbox.last_words.is_some() && !self.inbox.has_requests() && login.postponed.is_none();
         if login.credentials.is_none() {
             self.end_login(Ok(()));
+        } else if has_left && self.tenant.is_none() && self.clock.is_past(stale) {
+            self.search = None;
+            self.end();
         } else if self.tenant.is_some() && self.is_urgent() && self.clock.is_past(deadline) {
             self.search.take_if(|purpose| *purpose != Purpose::Outage);
             self.end_login(Err(no_owner()));

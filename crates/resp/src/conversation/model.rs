@@ -29,11 +29,11 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn logged_in() -> Self {
+    pub fn stranger() -> Self {
         let now = Instant::now();
         let around = Surroundings { now, has_room: true, has_room_to_spare: false };
         let conversation = Conversation::new(1, now, now);
-        let mut driver = Self {
+        Self {
             conversation,
             around,
             woke: now,
@@ -41,7 +41,11 @@ impl Driver {
             is_sending: false,
             heard: Vec::new(),
             socket_bytes: 0,
-        };
+        }
+    }
+
+    pub fn logged_in() -> Self {
+        let mut driver = Self::stranger();
         driver.send(b"AUTH alice secret\n");
         driver.find_owner();
         assert_eq!(std::mem::take(&mut driver.heard), b"+OK\r\n");

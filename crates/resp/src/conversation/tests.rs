@@ -545,6 +545,29 @@ fn a_blocking_pop_that_has_waited_for_its_turn_takes_nothing_for_a_client_that_h
     }
 }
 
+/// B3047
+#[test]
+fn a_slow_login_is_dropped_once_its_client_has_left_unless_it_has_sent_more() {
+    for (rest, closes, waits, is_dropped) in [
+        ("", true, SECOND, true),
+        ("", true, MOMENT, false),
+        ("", false, SECOND, false),
+        ("INCR a\n", true, SECOND, false),
+    ] {
+        let mut driver = Driver::stranger();
+        driver.send(format!("AUTH alice secret\n{rest}").as_bytes());
+        assert!(driver.conversation.next_search().is_some());
+        if closes {
+            driver.conversation.note_end_of_input();
+        }
+        driver.settle();
+        driver.wait(waits);
+        assert_eq!(driver.conversation.outcome().is_some(), is_dropped);
+        assert_eq!(driver.conversation.note_search(Ok(())), !is_dropped);
+        assert_eq!(driver.sent(), if rest.is_empty() { "" } else { "incr" });
+    }
+}
+
 #[test]
 fn past_its_share_any_number_of_transactions_is_counted_and_only_an_unfinished_one_is_left_open() {
     let mut driver = Driver::logged_in();

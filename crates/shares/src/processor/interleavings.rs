@@ -65,7 +65,7 @@ fn start<T: Send + 'static>(
     tenant: &str,
     work: impl Future<Output = T> + Send + 'static,
 ) -> BoxFuture<'static, T> {
-    in_slices(&shares.of(tenant), |_| None, Source::default(), work).map(Result::unwrap).boxed()
+    in_slices(&shares.of(tenant), |_| None, Age::Old(Source::default()), work).map(Result::unwrap).boxed()
 }
 
 #[test]

@@ -40,12 +40,12 @@ use tokio::{
 pub use self::flood::is_flooded;
 #[cfg(test)]
 use self::interleavings::{Mutex, Mutex as QueueLock};
-pub(crate) use self::{credit::Credit, long::Lane};
+pub(crate) use self::{credit::Credit, long::Lane, overdue::await_next_turn, queue::Age};
 use self::{
     credit::Terms,
     flood::{Flood, IS_FLOODED},
     overdue::{Claim, Visit},
-    queue::{Age, Place, Queue, Turn},
+    queue::{Place, Queue, Turn},
 };
 pub use self::{
     long::{Length, LongTurn},
@@ -268,7 +268,8 @@ impl Drop for Runner {
 }
 
 struct Task {
-    source: Source,
+    /// What it is once it is young no more. An usher never is.
+    last_age: Age,
     standing: Mutex<Standing>,
     /// `None` once it has ended.
     work: Mutex<Option<Work>>,
@@ -378,7 +379,10 @@ impl Task {
             }
             Stage::Queued | Stage::WokenWhileRunning => return,
         }
-        let age = if standing.polls < YOUNG_POLLS { Age::Young } else { Age::Old(self.source) };
+        let age = match self.last_age {
+            Age::Old(_) if standing.polls < YOUNG_POLLS => Age::Young,
+            age => age,
+        };
         let processor = &standing.payer.0.host.processor;
         let runner = processor.push(&standing.payer, self.clone(), (age, place), standing.claim);
         drop(standing);
@@ -415,7 +419,7 @@ impl Drop for Owner {
 pub(crate) fn in_slices<P, F>(
     payer: &Share,
     next_payer: P,
-    source: Source,
+    last_age: Age,
     work: F,
 ) -> impl Future<Output = Result<F::Output, Panicked>> + Send + use<P, F>
 where
@@ -437,7 +441,7 @@ where
     };
     let payer = next_payer(payer).unwrap_or_else(|| payer.clone());
     let task = Arc::new(Task {
-        source,
+        last_age,
         standing: Mutex::new(Standing { stage: Stage::Asleep, payer: payer.clone(), polls: 0, claim: None }),
         work: Mutex::new(Some(Work { future: future.boxed(), payer, next_payer: Box::new(next_payer) })),
     });
@@ -464,7 +468,7 @@ impl Share {
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        in_slices(self, |_| None, Source::default(), work)
+        in_slices(self, |_| None, Age::Old(Source::default()), work)
     }
 }
 

@@ -7,7 +7,7 @@
 //! Thousands of connections can be overdue at once, and a round of their requests is then as long again. So one that has a write at
 //! stake soon becomes **pressing**. It goes ahead of all new work, in its tenant's own turns too, and such a slice starts no request.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, future::poll_fn, task::Poll, time::Duration};
 
 use tokio::time::Instant;
 
@@ -40,7 +40,7 @@ pub enum Leeway {
 pub(super) struct Visit {
     woken: Option<Instant>,
     leeway: Leeway,
-    /// It has been told [`Leeway::None`].
+    /// It is queued again, whether or not anything wakes it.
     pub was_held_back: bool,
     pub claim: Option<Claim>,
 }
@@ -99,6 +99,16 @@ pub fn claim_overdue_turn(alarm: Option<Instant>, is_write_at_stake: bool) {
     VISIT.set(Visit { claim: Some(Claim { alarm, is_write_at_stake }), ..VISIT.get() });
 }
 
+/// Ends the running task's turn, however short that has been, and queues it again.
+pub(crate) async fn await_next_turn() {
+    let mut has_waited = false;
+    poll_fn(|_| {
+        VISIT.set(Visit { was_held_back: !has_waited, ..VISIT.get() });
+        if std::mem::replace(&mut has_waited, true) { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+}
+
 /// Call it just before starting requests.
 pub fn take_leeway() -> Leeway {
     let visit = VISIT.get();
@@ -112,7 +122,7 @@ pub fn take_leeway() -> Leeway {
 
 #[cfg(test)]
 mod tests {
-    use std::{sync::Arc, task::Poll};
+    use std::sync::Arc;
 
     use futures::FutureExt;
     use keelbox_machine::Machine;
@@ -232,12 +242,7 @@ mod tests {
                     let heard = Instant::now();
                     claim_overdue_turn(None, do_press && index < writers);
                     // As a request that has been held back does, it waits for the scheduler alone.
-                    let mut has_waited = false;
-                    std::future::poll_fn(|_| {
-                        VISIT.set(Visit { was_held_back: !has_waited, ..VISIT.get() });
-                        if std::mem::replace(&mut has_waited, true) { Poll::Ready(()) } else { Poll::Pending }
-                    })
-                    .await;
+                    await_next_turn().await;
                     let (longest, requests) = &mut *state.lock();
                     *requests += u32::from(may_run && tenant == 0);
                     if index < writers {

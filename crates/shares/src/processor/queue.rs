@@ -20,7 +20,7 @@ use crate::{
     lobby::{Lobby, Source},
 };
 
-/// While both kinds wait, an old task gets one of this many turns. It may hold a lock that a tenant needs.
+/// While both kinds wait, an old task gets one of this many turns. It may hold a lock that a tenant needs. An usher gets another.
 const TURNS_PER_OLD: u32 = 8;
 
 /// While some of a tenant's tasks are pressing, new work gets one of this many of its turns. Those are far longer than theirs.
@@ -48,7 +48,9 @@ impl Rush {
 
 /// Where a task waits among its tenant's others.
 #[derive(Clone, Copy)]
-pub(super) enum Age {
+pub(crate) enum Age {
+    /// It lets new connections in. The logins that are under way go first, since their clients' time is running out.
+    Usher,
     Young,
     /// With where its connection comes from.
     Old(Source),
@@ -109,6 +111,7 @@ struct Waiting<T> {
     noted_nanos: u64,
     /// A number and a time for each task. Whichever task goes next takes the first.
     arrivals: VecDeque<(u64, Instant)>,
+    ushers: VecDeque<Entry<T>>,
     young: VecDeque<Entry<T>>,
     old: VecDeque<Entry<T>>,
     /// The old ones, if the tenant is all the strangers.
@@ -126,6 +129,7 @@ impl<T> Waiting<T> {
             share: share.clone(),
             noted_nanos,
             arrivals: VecDeque::new(),
+            ushers: VecDeque::new(),
             young: VecDeque::new(),
             old: VecDeque::new(),
             strangers: Lobby::new(usize::MAX),
@@ -169,9 +173,13 @@ impl<T> Waiting<T> {
 
     fn pop(&mut self) -> Option<Entry<T>> {
         self.turns = (self.turns + 1) % TURNS_PER_OLD;
-        let young = if self.turns == 0 { None } else { self.young.pop_front() };
-        let old = || self.old.pop_front().or_else(|| Some(self.strangers.pop()?.1));
-        young.or_else(old).or_else(|| self.young.pop_front())
+        let mut old = || self.old.pop_front().or_else(|| Some(self.strangers.pop()?.1));
+        let favoured = match self.turns {
+            0 => old(),
+            1 => self.ushers.pop_front(),
+            _ => None,
+        };
+        favoured.or_else(|| self.young.pop_front()).or_else(|| self.ushers.pop_front()).or_else(old)
     }
 }
 
@@ -247,6 +255,7 @@ impl<T> Queue<T> {
         waiting.first_pressing = waiting.first_pressing.into_iter().chain(due.pressing).min();
         let entry = Entry { task, number: place.map_or(self.arrivals, |it| it.number), woken: now, due };
         let line = match age {
+            Age::Usher => &mut waiting.ushers,
             Age::Young => &mut waiting.young,
             Age::Old(source) if share.0.is_strangers => return waiting.strangers.push(source, entry),
             Age::Old(_) => &mut waiting.old,
@@ -313,7 +322,8 @@ impl<T> Queue<T> {
         if let Some(entry) = waiting.pop_pressing(now) {
             return Some(Choice { tenant: id, entry, leeway: Leeway::None, terms: Terms::Fair, weight: 1 });
         }
-        let weight = if waiting.share.0.is_strangers && !waiting.young.is_empty() { rivals } else { 1 };
+        let has_new = !waiting.young.is_empty() || !waiting.ushers.is_empty();
+        let weight = if waiting.share.0.is_strangers && has_new { rivals } else { 1 };
         Some(Choice { tenant: id, entry: waiting.pop()?, leeway: Leeway::Any, terms, weight })
     }
 
@@ -420,6 +430,17 @@ mod tests {
         (0..1000).for_each(|_| queue.push(&strangers, "old", old()));
         queue.push(&strangers, "new", Age::Young);
         assert_eq!(queue.pop(), Some("new"));
+    }
+
+    /// B3047
+    #[tokio::test]
+    async fn logins_that_are_under_way_go_ahead_of_most_handshakes() {
+        let (strangers, mut queue) =
+            (Shares::new(Machine::os(), 1 << 20).0.strangers_share.clone(), Flooded::new());
+        for (task, age) in [('h', Age::Usher), ('l', Age::Young)] {
+            (0..100).for_each(|_| queue.push(&strangers, task, age));
+        }
+        assert_eq!(String::from_iter((0..16).filter_map(|_| queue.pop())), "hlllllllhlllllll");
     }
 
     #[tokio::test]
