@@ -114,6 +114,7 @@ impl Profile {
             subscriptions: Scope::ALL.map(|scope| self.subscriptions.of(scope).len()),
             dialect,
             is_eager: false,
+            pipelines: false,
         }
     }
 

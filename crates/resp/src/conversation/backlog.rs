@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use keelbox_enclave::{HOLD, OVERDUE, Strain};
 
-use super::{Conversation, flight::Arrival, inbox::CHUNK_BYTES, library::Habit};
+use super::{Conversation, Stage, flight::Arrival, inbox::CHUNK_BYTES, library::Habit};
 use crate::{
     commands::table::{self, Effect},
     reply::Reply,
@@ -92,6 +92,18 @@ impl Conversation {
     /// Whether it is refusing what it reads.
     pub fn is_refusing(&self) -> bool {
         self.is_too_old(self.flight.arrival).is_some()
+    }
+
+    /// Whether the last byte of the replies waits for a look at the socket. Input that is there then belongs to the same flight, and
+    /// can be refused in plain words. Otherwise old input might begin a flight, whose [first refusal](super::first) may have to be `UNKNOWN`.
+    pub(super) fn keeps_flight_open(&self) -> bool {
+        self.strain.is_some()
+            && self.asked.is_empty()
+            && !self.flight.is_listening
+            && self.is_between_requests()
+            && matches!(self.stage, Stage::Open)
+            && self.inbox.last_words.is_none()
+            && !self.is_held
     }
 
     /// Refuses the plain requests at the start of `input`, if they are too old, and says whether there were any. It keeps none of

@@ -149,6 +149,8 @@ pub struct Conversation {
     strain: Option<(Strain, Instant)>,
     /// The count that shows an eager client, which then stays one.
     eager_writes: u8,
+    /// As on its card.
+    pipelines: bool,
     /// How many have been taken.
     requests: u64,
     multi: Multi,
@@ -209,6 +211,7 @@ impl Conversation {
             starved: None,
             strain: None,
             eager_writes: 0,
+            pipelines: false,
             requests: 0,
             multi: Multi::default(),
             scripts: Scripts::default(),
@@ -308,7 +311,7 @@ impl Conversation {
 
     /// What may be written to the client.
     pub fn output(&mut self) -> &[u8] {
-        let kept_bytes = self.kept_bytes();
+        let kept_bytes = self.kept_bytes().max(usize::from(self.keeps_flight_open()));
         let output = self.outbox.encode(if self.around.has_room { WRITE_BYTES } else { MEAGRE_BYTES });
         &output[..output.len().saturating_sub(kept_bytes)]
     }
@@ -387,10 +390,14 @@ impl Conversation {
 
     /// What the owner is to know of this connection, if that is news and it `has_room`.
     pub fn next_card(&mut self, has_room: impl FnOnce() -> bool) -> Option<Card> {
+        if !self.pipelines && !self.asked.is_empty() && !self.outbox.first.is_alone() {
+            (self.pipelines, self.owes_card) = (true, true);
+        }
         let is_due = self.owes_card && has_room();
         self.owes_card &= !is_due;
         is_due.then(|| Card {
             is_eager: self.is_eager(),
+            pipelines: self.pipelines,
             ..self.profile.card(self.outbox.dialect, self.clock.now)
         })
     }

@@ -164,7 +164,7 @@ impl Conversation {
         self.inbox.last_words.get_or_insert(b"");
     }
 
-    fn is_between_requests(&self) -> bool {
+    pub(super) fn is_between_requests(&self) -> bool {
         !self.parser.is_within_request() && self.inbox.is_empty()
     }
 

@@ -228,7 +228,7 @@ impl Runner {
 
     /// Has `CLIENT LIST` say this of the connection.
     pub fn show(&mut self, card: roll::Card) {
-        self.pacing.is_eager = card.is_eager;
+        (self.pacing.is_eager, self.pacing.pipelines) = (card.is_eager, card.pipelines);
         self.listed.get_or_insert_with(|| self.job.stay.roll.entry()).show(card);
     }
 
@@ -269,6 +269,7 @@ impl Runner {
         }
         // Its conversation may have ended a wait by itself.
         self.waiter.take_if(|_| !matches!(order.batch.kind, Kind::Blocking(it) if it.waited.is_some()));
+        self.pacing.is_first |= self.is_idle();
         self.queued_bytes += order.bytes;
         let is_urgent = order.terms.is_urgent;
         // A message waits for a confirmation of its own.

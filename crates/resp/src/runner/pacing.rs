@@ -1,6 +1,7 @@
 //! When a runner's next requests may run, if its tenant has limits or its host is overloaded.
 //!
-//! A request that would be left less than [`HOLD`] to be anchored in is refused, while that can still have no effect.
+//! A request that would be left less than [`HOLD`] to be anchored in is refused, while that can still have no effect. An overloaded host spares
+//! what may be a pipeline's first request, since that refusal would have to be worded `UNKNOWN`.
 
 use keelbox_enclave::{HOLD, Leeway, Pace, Strain, is_crowded, is_flooded, take_leeway};
 use tokio::time::Instant;
@@ -31,6 +32,9 @@ pub struct Pacing {
     pub strain: Option<Strain>,
     /// As on the client's card.
     pub is_eager: bool,
+    pub pipelines: bool,
+    /// The next request came when no answer was owed.
+    pub is_first: bool,
 }
 
 pub enum Verdict {
@@ -41,6 +45,14 @@ pub enum Verdict {
 }
 
 impl Pacing {
+    /// Whether the next request may be the first of several in a flight. A script is not, so that thousands of these are soon run.
+    fn may_lead(&self, Order { batch, done, .. }: &Order) -> bool {
+        self.is_first
+            && self.pipelines
+            && batch.kind == Kind::Commands
+            && matches!(batch.commands[*done], Command::Keys(spec, _) if spec.is_plain())
+    }
+
     /// Judges the order's next `requests`, of which the client must have heard by `due`.
     pub fn judge(
         &mut self,
@@ -54,10 +66,27 @@ impl Pacing {
             order.batch.kind,
             Kind::Commands | Kind::Exec(_) | Kind::Watch(_) | Kind::Blocking(_) | Kind::Receipt
         );
-        let verdict =
-            if may_refuse { self.judge_strain(pace, order, requests, clock) } else { Verdict::Run(requests) };
+        let (latest, mut is_spared) = (order.deadline.checked_sub(HOLD).unwrap_or(clock.now), false);
+        if may_refuse && is_overloaded_for(self.is_eager) {
+            self.strain = Some(Strain::Crowd);
+            // One in doubt would be told `UNKNOWN`.
+            if clock.now > latest && self.booked.is_none() && !order.envelope.is_some_and(|it| it.is_in_doubt)
+            {
+                is_spared = self.may_lead(order);
+                if !is_spared {
+                    return Verdict::Refuse(Strain::Crowd);
+                }
+            }
+        }
+        let requests = if is_spared { 1 } else { requests };
+        let verdict = if may_refuse {
+            self.judge_rates(pace, order, requests, latest, clock)
+        } else {
+            Verdict::Run(requests)
+        };
         let Verdict::Run(count) = verdict else { return verdict };
         match take_leeway() {
+            _ if is_spared => Verdict::Run(1),
             Leeway::Any => Verdict::Run(count),
             Leeway::One => Verdict::Run(1),
             // Reads have no deadline, but a write that was sent with them must be answered.
@@ -71,16 +100,16 @@ impl Pacing {
         }
     }
 
-    fn judge_strain(&mut self, pace: &Pace, order: &Order, requests: usize, clock: &mut Clock) -> Verdict {
-        let Order { batch, done, deadline, envelope, .. } = order;
-        let latest = deadline.checked_sub(HOLD).unwrap_or(clock.now);
-        if is_overloaded_for(self.is_eager) {
-            self.strain = Some(Strain::Crowd);
-            // One in doubt would be told `UNKNOWN`.
-            if clock.now > latest && self.booked.is_none() && !envelope.is_some_and(|it| it.is_in_doubt) {
-                return Verdict::Refuse(Strain::Crowd);
-            }
-        }
+    /// They are refused if the tenant's limits allow them only after the `latest` time.
+    fn judge_rates(
+        &mut self,
+        pace: &Pace,
+        order: &Order,
+        requests: usize,
+        latest: Instant,
+        clock: &mut Clock,
+    ) -> Verdict {
+        let Order { batch, done, .. } = order;
         if self.booked.is_none() && pace.has_rates() {
             let count = requests.min(pace.requests_per_turn());
             let commands = batch.commands_of(*done..done + count);
@@ -111,6 +140,7 @@ impl Pacing {
 
     /// So many requests have had their turn.
     pub fn pass(&mut self, requests: usize) {
+        self.is_first = false;
         self.booked =
             self.booked.filter(|(count, _)| *count > requests).map(|(count, at)| (count - requests, at));
     }
@@ -120,5 +150,62 @@ fn sent_bytes(command: &Command) -> usize {
     match command {
         Command::Keys(_, words) => words.iter().map(|word| word.len() + FRAMING_BYTES).sum(),
         Command::Answered(_) => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use keelbox_machine::Machine;
+    use keelbox_shares::{Shares, note_crowd};
+
+    use super::*;
+    use crate::{
+        batch::{Batch, Terms},
+        commands::table::named,
+        reply::Dialect,
+    };
+
+    /// For each verdict on two requests that are late on an overloaded host, how many run.
+    async fn runs(name: &'static str, is_first: bool, pipelines: bool) -> Vec<usize> {
+        let judge = async move {
+            note_crowd(usize::MAX);
+            let command = || Command::Keys(named(name.as_bytes()).unwrap(), vec![name.into()]);
+            let commands = vec![command(), command()];
+            let batch = Batch {
+                number: 0,
+                kind: Kind::Commands,
+                dialect: Dialect::Resp2,
+                database: Default::default(),
+                commands,
+            };
+            let terms = Terms { may_write: true, is_urgent: true, is_renewable: true, is_billed: false };
+            let deadline = Instant::now() + HOLD / 2;
+            let mut order =
+                Order { batch: Arc::new(batch), done: 0, bytes: 0, deadline, terms, envelope: None };
+            let mut pacing = Pacing { is_eager: true, is_first, pipelines, ..Pacing::default() };
+            Vec::from_iter((0..2).map(|done| {
+                order.done = done;
+                let verdict = pacing.judge(
+                    &Pace::default(),
+                    (&order, deadline),
+                    2 - done,
+                    &mut Clock::at(Instant::now()),
+                );
+                pacing.pass(1);
+                if let Verdict::Run(count) = verdict { count } else { 0 }
+            }))
+        };
+        Shares::new(Machine::os(), 1 << 20).of("tenant").run(judge).await.unwrap()
+    }
+
+    /// B3048
+    #[tokio::test(start_paused = true)]
+    async fn of_a_late_flight_only_the_first_request_runs_and_only_if_it_is_no_script() {
+        assert_eq!(runs("set", true, true).await, [1, 0]);
+        assert_eq!(runs("set", false, true).await, [0, 0]);
+        assert_eq!(runs("set", true, false).await, [0, 0]);
+        assert_eq!(runs("eval", true, true).await, [0, 0]);
     }
 }

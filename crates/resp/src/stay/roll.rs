@@ -30,6 +30,8 @@ pub struct Card {
     pub dialect: Dialect,
     /// It sends requests as they arise, so an overloaded host may refuse those that have waited.
     pub is_eager: bool,
+    /// It has had a flight of several requests, so the refusal of a flight's first may have to be worded `UNKNOWN`.
+    pub pipelines: bool,
 }
 
 impl Card {

@@ -56,7 +56,7 @@ fn what_comes_after_the_socket_has_been_empty_is_served() {
 #[test]
 fn a_backlog_that_has_had_all_its_replies_goes_on_with_a_request_that_runs() {
     let mut driver = Driver::logged_in();
-    driver.read_on(MOMENT, Some(Strain::Crowd), "PING\n");
+    driver.read_on(MOMENT, None, "PING\n");
     let it = &mut driver.conversation;
     let bytes = it.output().len();
     it.note_written(bytes);
@@ -64,6 +64,28 @@ fn a_backlog_that_has_had_all_its_replies_goes_on_with_a_request_that_runs() {
     assert_eq!(driver.sent(), "incr");
     driver.succeed();
     assert_eq!(driver.told(), ":1 -TRYAGAIN");
+}
+
+/// B3048
+#[test]
+fn a_backlog_that_is_being_refused_begins_no_flight_until_its_socket_has_been_empty() {
+    let mut driver = Driver::logged_in();
+    driver.is_sending = true;
+    driver.read_on(MOMENT, Some(Strain::Crowd), "PING\n");
+    driver.settle();
+    for _ in 0..5 {
+        driver.read_on(CROWDED_AGE, Some(Strain::Crowd), &array(&["INCR", "n"]).repeat(100));
+        driver.settle();
+        // The owner would refuse a request so old.
+        while !driver.sent().is_empty() {
+            driver.fail(Strain::Crowd.into());
+        }
+    }
+    driver.is_sending = false;
+    driver.settle();
+    driver.wait(SECOND);
+    assert!(driver.heard.ends_with(b"\r\n"));
+    assert_eq!(driver.told(), format!("+PONG{}", " -TRYAGAIN".repeat(500)));
 }
 
 #[test]
@@ -94,6 +116,20 @@ fn only_short_writes_ahead_of_replies_show_an_eager_client() {
     assert!(!is_eager(&["GET a\nGE", "T a\nGE", "T a\nGE", "T a\n"]));
     assert!(!is_eager(&["GET abc\n".repeat(CHUNK_BYTES / 8).as_str(); 4]));
     assert!(!is_eager(&["PING\n"; 4]));
+}
+
+#[test]
+fn an_owner_is_told_of_a_pipeline_even_if_it_is_sent_only_the_first_request() {
+    for (rest, pipelines) in [("", false), ("DEL a\n", true)] {
+        let mut driver = Driver::logged_in();
+        driver.conversation.next_card(|| true);
+        driver.conversation.note_strain(Strain::Crowd);
+        let came = driver.around.now;
+        driver.around.now += CROWDED_AGE;
+        driver.send_since(format!("INCR a\n{rest}").as_bytes(), came);
+        assert_eq!(driver.conversation.next_card(|| true).is_some_and(|it| it.pipelines), pipelines);
+        assert_eq!(driver.sent(), "incr");
+    }
 }
 
 /// Requests that are refused unread get the same replies as those that are parsed, wherever the input is cut.
