@@ -17,7 +17,7 @@ use keelbox_chain::{Generation, Head, SegmentId, TenantId, TenantName};
 use keelbox_commit::Ranges;
 use keelbox_seal::TenantKey;
 use keelbox_store::{Buffered, Chunk, Error, Extent, Faults, Folder, ScrubCursor, SetAside};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::{
     sync::{Notify, oneshot},
     time::Instant,
@@ -46,6 +46,8 @@ pub(crate) struct Copy {
     pub(super) unreadable_at: Mutex<Option<ScrubCursor>>,
     /// Has its comparison go ahead of idle tenants'.
     pub(super) write_waits: Notify,
+    /// Keeps a removal from coming between a put and its check, which would take the bytes for lost.
+    removal: RwLock<()>,
     state: Mutex<State>,
 }
 
@@ -128,6 +130,7 @@ impl Copy {
             name: head.descriptor().name.clone(),
             folder: host.log.store().folder(&head.descriptor().name, head.tenant(), key),
             bulk_threads: Threads::default(),
+            removal: RwLock::default(),
             unreadable_at: Mutex::default(),
             write_waits: Notify::new(),
             state: Mutex::new(state),
@@ -273,6 +276,7 @@ impl Copy {
         remove: impl FnOnce() -> Result<(), Error>,
     ) -> Result<(), Error> {
         let forget = || segments.clone().into_iter().for_each(|&it| self.state.lock().promised.remove(it));
+        let _removal = self.removal.write();
         forget();
         remove().map(|()| forget())
     }
@@ -460,6 +464,7 @@ impl Copy {
 
     /// Blocking. Puts and syncs chunks, and returns where they lie.
     pub(super) fn store(&self, ticket: Ticket, chunks: &[Chunk]) -> Result<Vec<Span>, Error> {
+        let _no_removal = self.removal.read();
         let _timed = self.host.log.time_folder_sync();
         chunks.iter().try_for_each(|chunk| self.promise(ticket, span(chunk), || self.folder.put(chunk)))?;
         self.sync().map(|()| chunks.iter().map(span).collect())

@@ -158,6 +158,44 @@ async fn a_wait_for_staged_bytes_ends_though_the_mirrors_take_turns() {
     tokio::time::timeout(Duration::from_secs(5), settled).await.expect("the other mirror is sent them too");
 }
 
+/// B3510. Each round holds the put back at a later step.
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_is_released_while_a_slow_disk_takes_its_bytes_is_no_fault() {
+    for slow_step in 0..4 {
+        let mut fleet = Fleet::start(Config::default()).await;
+        let writer = fleet.begin();
+        writer.until(|progress| progress.whole.len() == 2).await;
+        let (steps, is_held) = (Arc::new(AtomicU64::new(0)), Arc::new(AtomicBool::new(true)));
+        let (counted, holds) = (steps.clone(), is_held.clone());
+        fleet.disks[1].before_each_step(move |_, path| {
+            if path.starts_with(Path::new(DISK).join("tenants")) && counted.fetch_add(1, SeqCst) == slow_step
+            {
+                while holds.load(SeqCst) {
+                    thread::yield_now();
+                }
+            }
+        });
+        let run_a_milli = async || {
+            advance(Duration::from_millis(1)).await;
+            thread::sleep(Duration::from_millis(1));
+        };
+        let (_blob, chunks) = writer.region.stage(vec![1; 5000].into()).unwrap();
+        let segment = chunks[0].segment;
+        writer.shipper.bulk(chunks).await;
+        while steps.load(SeqCst) <= slow_step {
+            run_a_milli().await;
+        }
+        writer.shipper.release(&[segment]);
+        // Time for a wrong order. A right one does not depend on it.
+        for _ in 0..50 {
+            run_a_milli().await;
+        }
+        is_held.store(false, SeqCst);
+        sleep(A_WHILE).await;
+        assert_eq!(fleet.host(1).counter("faults"), 0, "at step {slow_step}");
+    }
+}
+
 /// B3410
 #[tokio::test(start_paused = true)]
 async fn a_writer_that_outruns_both_mirrors_leaves_one_of_them_little_to_get() {
