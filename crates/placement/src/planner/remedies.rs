@@ -176,7 +176,8 @@ pub(super) fn is_astray(view: &View, owned: &Owned) -> bool {
 
 fn regroup(view: &View, owned: &Owned) -> Option<Remedy> {
     let cell = view.hosts.mirrors();
-    if !is_astray(view, owned) {
+    let is_returning = |it: &HostName| !cell.contains(it) && is_awaited(view, it);
+    if !is_astray(view, owned) || owned.lineup.mirrors.iter().any(is_returning) {
         None
     } else if cell.iter().all(|host| owned.lineup.is_held_by(host)) {
         let is_copied = owned.are_whole(cell) && cell.iter().all(|host| view.is_willing(host));
@@ -191,7 +192,8 @@ fn regroup(view: &View, owned: &Owned) -> Option<Remedy> {
 /// Whether a host that is away is still some tenant's mirror. Dropping it from the others can wait until that one has its
 /// copy, and costs a second copy of each if the host returns first.
 fn is_awaited(view: &View, host: &HostName) -> bool {
-    let is_away = view.tenants.owned.count(|it| it.absent.contains_key(host)) > 0;
+    let misses_it = |it: &Owned| it.absent.get(host).is_some_and(|since| view.now - *since >= ATTACHING);
+    let is_away = view.tenants.owned.count(misses_it) > 0;
     // The list of hosts takes some seconds to show that it is back in its cell.
     let is_just_back = view.tenants.resumed.get(host).is_some_and(|at| view.now - *at < SETTLED);
     (is_away || is_just_back) && !view.is_retired(host) && !view.has_bad_disk(host)

@@ -213,6 +213,15 @@ impl Model {
         self.changed.extend(self.hosts[host].take().unwrap().told.keys());
     }
 
+    /// Its links stay open, so its copies count until their tenants' next fences.
+    pub fn vanish(&mut self, host: usize) {
+        self.hosts[host] = None;
+    }
+
+    pub fn drain(&mut self, host: usize) {
+        self.listed.get_mut(&host).unwrap().0.draining = true;
+    }
+
     /// An operator's move, to a host that has a copy.
     pub fn move_to(&mut self, tenant: usize, host: usize) {
         let head = self.tenants[tenant].head.clone();

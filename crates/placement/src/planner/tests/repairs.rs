@@ -86,3 +86,19 @@ fn tenants_that_a_second_loss_leaves_with_one_copy_wait_for_no_turn() {
     model.run(4);
     assert_eq!(with_copies(&model, 2), 30 * 133);
 }
+
+/// B3511
+#[test]
+fn no_holder_is_dropped_in_favour_of_a_mirror_that_is_missed() {
+    let mut model = Model::new(4, 133, TENANT_BYTES);
+    model.wait = Some(CALM);
+    model.run(15);
+    model.drain(0);
+    model.run(40);
+    assert!(with_copies(&model, 4) > 100);
+    model.vanish(3);
+    model.run(1);
+    let before = with_copies(&model, 3);
+    model.run(10);
+    assert_eq!(with_copies(&model, 3), before);
+}
