@@ -87,6 +87,9 @@ impl Shipper {
         dropped: &[SegmentId],
         rides: bool,
     ) {
+        if let bytes @ 1.. = self.0.0.coming_bytes.swap(0, Relaxed) {
+            self.0.0.peers.iter().for_each(|peer| peer.note_sealed(bytes));
+        }
         self.0.0.commit(number, chunks, needs, dropped, rides);
     }
 
@@ -123,7 +126,11 @@ impl Shipper {
 
     /// A write has been applied, which will add so much to a commit.
     pub fn note_write(&self, bytes: u64) {
-        self.0.0.peers.iter().filter(|peer| peer.is_suspect()).for_each(|peer| peer.note_write(bytes));
+        let Shipment { peers, coming_bytes, .. } = &*self.0.0;
+        if peers.iter().any(|peer| peer.is_suspect()) {
+            coming_bytes.fetch_add(bytes, Relaxed);
+            peers.iter().for_each(|peer| peer.note_write(bytes));
+        }
     }
 
     /// The newest commit that enough whole holders have had.

@@ -209,6 +209,10 @@ impl Peer {
         self.state.lock().connection.iter_mut().for_each(|it| it.window.note_write(bytes, Instant::now()));
     }
 
+    pub(super) fn note_sealed(&self, bytes: u64) {
+        self.state.lock().connection.iter_mut().for_each(|it| it.window.note_sealed(bytes, Instant::now()));
+    }
+
     pub fn is_owed_answers(&self) -> bool {
         self.state.lock().connection.as_ref().is_some_and(|it| it.unsynced_bytes > 0)
     }

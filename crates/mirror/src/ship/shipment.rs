@@ -9,7 +9,7 @@
 use std::{
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -57,6 +57,8 @@ pub(super) struct Shipment {
     pub progress: watch::Sender<Progress>,
     /// See [`Shipper::has_far_to_go`](super::Shipper::has_far_to_go).
     pub has_far_to_go: AtomicBool,
+    /// What its peers' windows have been told of the next commit.
+    pub coming_bytes: AtomicU64,
     /// Wakes those who wait for bytes to be synced.
     pub changed: Notify,
     /// Wakes the task that cleans [`State::unreadable`] away.
@@ -254,6 +256,7 @@ impl Shipment {
             }),
             progress: watch::Sender::new(progress),
             has_far_to_go: AtomicBool::new(false),
+            coming_bytes: AtomicU64::new(0),
             changed: Notify::new(),
             found_unreadable: Notify::new(),
             write_waits: Notify::new(),

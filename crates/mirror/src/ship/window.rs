@@ -15,7 +15,7 @@ const LONGEST_BACKLOG: Duration = Duration::from_millis(1250);
 const LEAST_BYTES: u64 = 8 << 10;
 /// The end of a stall brings late answers too, but all at once.
 const LASTING: Duration = Duration::from_millis(250);
-/// A write that has been applied is sealed within this time, or has been lost.
+/// With no commit unanswered, a write that has been applied is sealed within this time, or has been lost.
 const SEALING: Duration = Duration::from_millis(50);
 
 /// One commit that has been put on the link.
@@ -40,7 +40,7 @@ pub struct Window {
     crossed: u64,
     /// Oldest first.
     unanswered: VecDeque<Mark>,
-    /// Of the writes that have been applied since the last commit was put, and when the last was.
+    /// Of the writes that have been applied and not yet sealed, and when that last changed.
     coming: Option<(u64, Instant)>,
     /// Since when every answer has been late, and the last one's rate.
     late: Option<(Instant, f64)>,
@@ -59,22 +59,30 @@ impl Window {
         self.coming = Some((self.coming_bytes(now) + bytes, now));
     }
 
+    pub fn note_sealed(&mut self, bytes: u64, now: Instant) {
+        self.coming = Some((self.coming_bytes(now).saturating_sub(bytes), now));
+    }
+
     fn coming_bytes(&self, now: Instant) -> u64 {
-        self.coming.filter(|(_, at)| now < *at + SEALING).map_or(0, |(bytes, _)| bytes)
+        let is_due = |at: Instant| !self.unanswered.is_empty() || now < at + SEALING;
+        self.coming.filter(|(_, at)| is_due(*at)).map_or(0, |(bytes, _)| bytes)
     }
 
     pub fn put(&mut self, bytes: u64, now: Instant) -> Mark {
-        (self.put, self.coming) = (self.put + bytes, None);
+        self.note_sealed(0, now);
+        self.put += bytes;
         *self.unanswered.push_back_mut(Mark { sent: now, through: self.put, crossed: self.crossed })
     }
 
     /// Those ahead of it have crossed too, even if their own tenants' answers never come.
     pub fn note_answer(&mut self, mark: Mark, now: Instant) {
         if mark.through > self.crossed {
+            self.note_sealed(0, now);
             self.crossed = mark.through;
             while self.unanswered.pop_front_if(|it| it.through <= mark.through).is_some() {}
             let since = self.late.map_or(now, |(since, _)| since);
             self.late = (now > mark.sent + PROMPT).then(|| (since, mark.rate(now)));
+            self.coming.take_if(|_| self.late.is_none());
         }
     }
 
