@@ -272,14 +272,16 @@ impl Shipping {
         Shipper(Arc::new(Open(shipment)))
     }
 
+    /// It waits for as long as the link lasts. A caller that gave up and asked again would fill a slow link with its questions.
     pub async fn compare_heads(self: &Arc<Self>, host: &HostName, heads: Vec<Head>) -> Option<Vec<Head>> {
         let peer = self.peer(host);
-        timeout(COMPARISON_DEADLINE, async { peer.link().await?.show(heads).await }).await.ok()?
+        peer.link().await?.show(heads).await
     }
 
     /// It shows only the fence, since the other host notes what it is shown.
     pub async fn heads_beyond(self: &Arc<Self>, host: &HostName, head: &Head) -> Option<Vec<Head>> {
-        let mut shown = self.compare_heads(host, vec![head.at_fence()]).await?;
+        let mut shown =
+            timeout(COMPARISON_DEADLINE, self.compare_heads(host, vec![head.at_fence()])).await.ok()??;
         shown.retain(|it| it.generation() != head.generation() || it.slot() > head.slot());
         Some(shown)
     }
