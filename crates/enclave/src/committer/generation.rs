@@ -139,6 +139,8 @@ impl Generation {
     /// Readies it for the committer of this number.
     pub fn redirect(&mut self, committer: usize) {
         (self.wants, self.is_watched, self.destination) = Default::default();
+        // It has no commit under way, and an idle committer would not look at it.
+        self.serving.is_path_crowded.store(false, Relaxed);
         self.serving.signal.redirect(committer);
     }
 
