@@ -36,6 +36,7 @@
 mod balance;
 mod convoy;
 mod gate;
+mod own_disk;
 mod pipeline;
 mod ranges;
 mod shared;
@@ -47,6 +48,7 @@ mod tick;
 pub use balance::{Balance, MAX_COMMITTERS, REVIEW, Shed};
 pub use convoy::{Convoy, Follower, Standing};
 pub use gate::{Arrival, Gate, Operation, Outcome, Published, Ticket};
+pub use own_disk::OwnDisk;
 pub use pipeline::{
     AfterTurn, Answer, Commit, Failure, Leave, Memory, Next, Outgoing, Pipeline, Refusal, Released, Reply,
     Ride, Signed, Signer, Stage, Turn, Verdict,

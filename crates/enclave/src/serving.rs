@@ -96,7 +96,7 @@ impl Serving {
 
     /// Decides whether writes are held back for the disk or a checkpoint.
     pub fn gauge_load(&self) {
-        let is_behind = self.folder.buffered_bytes() > self.env.limits.unwritten_bytes_per_tenant
+        let is_behind = self.region.unwritten_bytes() > self.env.limits.unwritten_bytes_per_tenant
             || self.folder.is_over_its_share();
         self.overloaded.store(is_behind || self.region.holds_writers(), Relaxed);
     }

@@ -163,3 +163,22 @@ async fn a_region_that_hangs_on_its_owner_stops_no_neighbour() {
 async fn a_region_that_hangs_on_the_only_mirror_stops_no_neighbour() {
     a_hung_region_on(1).await;
 }
+
+/// B3054.
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_are_admitted_only_as_far_as_the_disk_may_fall_behind() {
+    const VALUE_BYTES: usize = 128 << 10;
+    let Fleet { disks, hung, _nodes, .. } = start().await;
+    let (_hang, value) = (Hang::on(&disks[0]), Bytes::from(vec![8; VALUE_BYTES]));
+    let mut admitted = Vec::new();
+    loop {
+        let (key, value) = (admitted.len().to_be_bytes(), value.clone());
+        let mut write = Box::pin(hung.submit(move |txn| txn.put(Space::Records, &key, value.clone())).await);
+        if futures::poll!(&mut write).is_ready() {
+            break;
+        }
+        admitted.push(write);
+        assert!(admitted.len() <= (16 << 20) / VALUE_BYTES + 1);
+    }
+    assert!(!admitted.is_empty());
+}

@@ -7,6 +7,7 @@ mod backoff;
 mod btrfs;
 mod cache;
 mod clock;
+mod computing;
 mod crew;
 mod dial;
 mod disk;
@@ -52,6 +53,10 @@ use tokio::{sync::oneshot, time::Instant};
 pub trait System: Send + Sync + 'static {
     /// Runs `job` where it may block.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+    /// Runs `job`, which may take long but makes no call to the disk, where it waits behind no such call.
+    fn spawn_computing(&self, job: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(job);
+    }
     /// Runs `job` where it may block. The simulator lets other jobs, and faults, come between its steps.
     fn spawn_steps(&self, job: BoxFuture<'static, ()>) {
         self.spawn_blocking(Box::new(|| futures::executor::block_on(job)));
@@ -91,15 +96,20 @@ impl Machine {
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
-        let (done, result) = oneshot::channel();
-        self.system.spawn_blocking(Box::new(move || drop(done.send(job()))));
-        async move {
-            match result.await {
-                Ok(value) => value,
-                // The runtime is shutting down, or the job panicked and has said so.
-                Err(_) => std::future::pending().await,
-            }
-        }
+        let (job, result) = with_result(job);
+        self.system.spawn_blocking(job);
+        result
+    }
+
+    /// As [`blocking`](Self::blocking), for a job that must run though the disk hangs. See [`System::spawn_computing`].
+    pub fn computing<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (job, result) = with_result(job);
+        self.system.spawn_computing(job);
+        result
     }
 
     /// `N` fresh random bytes.
@@ -124,4 +134,18 @@ impl Machine {
     pub fn sleep_exact(&self, until: Instant) -> BoxFuture<'static, ()> {
         self.system.sleep_exact(until)
     }
+}
+
+fn with_result<T: Send + 'static>(
+    job: impl FnOnce() -> T + Send + 'static,
+) -> (Box<dyn FnOnce() + Send>, impl Future<Output = T> + Send) {
+    let (done, result) = oneshot::channel();
+    let result = async move {
+        match result.await {
+            Ok(value) => value,
+            // The runtime is shutting down, or the job panicked and has said so.
+            Err(_) => std::future::pending().await,
+        }
+    };
+    (Box::new(move || drop(done.send(job()))), result)
 }

@@ -32,6 +32,10 @@ impl System for Os {
         tokio::task::spawn_blocking(job);
     }
 
+    fn spawn_computing(&self, job: Box<dyn FnOnce() + Send>) {
+        crate::computing::spawn(job);
+    }
+
     fn spawn_loop(&self, name: &str, job: BoxFuture<'static, ()>) -> io::Result<()> {
         loops::spawn_on_own_thread(name, job)
     }

@@ -50,6 +50,14 @@ impl Store {
         self.0.ailments.borrow().is_failing
     }
 
+    /// How long a disk that is only busy may need for what waits for it, a commit of this tenant's included. `None` if
+    /// it has been found to hang or fail. No I/O.
+    pub fn backlog_time(&self, name: &TenantName) -> Option<Duration> {
+        let load = self.0.gauge.load();
+        let bytes = self.buffered_bytes().max(load.bytes_since(load));
+        (!self.0.ailments.borrow().affect(name)).then(|| TICK.mul_f64(bytes as f64 / BYTES_PER_TICK as f64))
+    }
+
     /// No I/O.
     pub fn ailments(&self) -> watch::Receiver<Ailments> {
         self.0.ailments.subscribe()

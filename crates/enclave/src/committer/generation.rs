@@ -10,8 +10,8 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture, stream::FuturesUnordered};
 use keelbox_chain::{Rejection, SegmentId, SigningKey, TenantName};
 use keelbox_commit::{
-    AfterTurn, Answer, Commit, Convoy, Failure, Follower, Leave, News, Next, Outgoing, Pipeline, Ride,
-    SignalId, Signed, Stage, Tick,
+    AfterTurn, Answer, Commit, Convoy, Failure, Follower, Leave, News, Next, Outgoing, OwnDisk, Pipeline,
+    Ride, SignalId, Signed, Stage, Tick,
 };
 use keelbox_ledger_client::{Bare, LedgerTime, Outcome, Pipe, Rider, Verdict};
 use keelbox_machine::planted::{self, Bug};
@@ -81,6 +81,7 @@ pub(super) struct Generation {
     /// The committer checks it for stalls.
     is_watched: bool,
     follower: Follower,
+    disk: OwnDisk,
     pub load: Load,
     /// The committer that it is to go to, and from when on it starts nothing so that it can.
     pub destination: Option<(usize, Instant)>,
@@ -108,7 +109,7 @@ impl Wants {
 impl Generation {
     pub fn new(serving: Arc<Serving>, key: SigningKey, done: oneshot::Sender<Result<(), Error>>) -> Self {
         let (name, sealed_key) = (serving.head.lock().descriptor().name.clone(), serving.key_for_log.clone());
-        let (signed, wants, follower, load, destination) = Default::default();
+        let (signed, wants, follower, disk, load, destination) = Default::default();
         Self {
             serving,
             name,
@@ -118,6 +119,7 @@ impl Generation {
             wants,
             is_watched: false,
             follower,
+            disk,
             load,
             destination,
             done,
@@ -185,10 +187,11 @@ impl Generation {
                     pipeline.seal_elsewhere();
                     self.wants.note(pipeline);
                 });
-                self.spawn(io, move || {
+                let sealed = io.env.machine.computing(move || {
                     let published = serving.replies.look().gate().released();
                     Job::Sealed(seal(&serving, published))
                 });
+                self.follow_job(io, sealed);
             }
             Attempt::HeldUp => self.wants.note(&self.serving.replies.look()),
             Attempt::End => return true,
@@ -289,7 +292,9 @@ impl Generation {
         let bulk = sealed.bulk.iter().map(|extent| (extent.segment, 0..extent.len));
         if sealed.has_staged_values() {
             let (spans, serving, sealed) = (Spans(number, bulk.collect()), serving.clone(), sealed.clone());
-            self.spawn(io, move || Job::Persisted(spans, serving.region.sync_bulk(&sealed)));
+            let synced =
+                io.env.machine.blocking(move || Job::Persisted(spans, serving.region.sync_bulk(&sealed)));
+            self.follow_job(io, synced);
         } else {
             spans.extend(bulk);
         }
@@ -395,12 +400,14 @@ impl Generation {
         drop(pipeline);
         self.serving.is_path_crowded.store(standing.is_crowded, Relaxed);
         let is_late = |since| now.saturating_duration_since(Instant::from_std(since)) >= env.limits.stall;
-        let [is_disk_late, _, is_ledger_late] = oldest.map(|it| it.is_some_and(is_late));
+        let ([on_disk, _, on_ledger], backlog) = (oldest, || env.store.backlog_time(&self.name));
+        let is_disk_late = self.disk.review(on_disk, backlog, env.limits.stall, now.into_std());
+        let is_ledger_late = on_ledger.is_some_and(is_late);
         if is_disk_late {
             env.note_disk_fault(&self.name);
         }
         // Two mirrors can carry the tenant past a disk that hangs, until it has moved or its buffer is full.
-        if standing.stalled_for >= env.limits.stall {
+        if self.disk.excuse(standing.stalled_for, now.into_std()) >= env.limits.stall {
             let why = if is_disk_late {
                 "the disk is not answering"
             } else {
@@ -430,9 +437,9 @@ impl Generation {
         let _ = self.done.send(failure.map_or(Ok(()), Err));
     }
 
-    fn spawn(&self, io: &mut Io, job: impl FnOnce() -> Job + Send + 'static) {
+    fn follow_job(&self, io: &mut Io, job: impl Future<Output = Job> + Send + 'static) {
         let id = self.id();
-        io.jobs.push(io.env.machine.blocking(job).map(move |job| (id, job)).boxed());
+        io.jobs.push(job.map(move |job| (id, job)).boxed());
     }
 }
 

@@ -34,6 +34,7 @@ use crate::{
 
 /// The work of a transaction that runs on the caller's thread: a millisecond or two.
 pub const SLICE_WORK: u64 = 2048 * KEY_WORK;
+const GAUGED_BYTES: u64 = 64 << 10;
 /// The work of one that is [`Length::Brief`].
 const BRIEF_WORK: u64 = 64 * SLICE_WORK;
 /// The work of the longest transaction: a second or two.
@@ -541,5 +542,9 @@ fn attempt<T>(
         let arrived = arrived.filter(|arrived| arrived.replies.as_ptr() == Arc::as_ptr(&serving.replies));
         running.read(saw, arrived.map(|arrived| arrived.arrival))
     };
+    // The load is otherwise gauged once a commit, which a crowd of large writes could make far more than a slow disk takes in time.
+    if wrote && commit_bytes.get() > GAUGED_BYTES {
+        serving.gauge_load();
+    }
     Ok(Pending::at_gate(serving.replies.clone(), ticket, reply))
 }

@@ -190,6 +190,12 @@ impl Region {
         policy::holds_writers(&self.0.state.lock())
     }
 
+    /// What has been written, sealed or not, and is not yet in the folder's files.
+    pub fn unwritten_bytes(&self) -> u64 {
+        let unsealed_bytes = self.0.state.lock().unwritten_bytes();
+        unsealed_bytes + self.0.folder.buffered_bytes()
+    }
+
     /// Writers are well on the way to being held, or the disk is full, so a chore should not rest between its steps.
     pub fn is_pressed(&self) -> bool {
         policy::is_pressed(&self.0.state.lock())

@@ -172,7 +172,7 @@ impl LongTurn {
             drop((thread, turn));
             result
         };
-        self.share.0.host.machine.blocking(run).await
+        self.share.0.host.machine.computing(run).await
     }
 }
 
