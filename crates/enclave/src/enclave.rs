@@ -112,6 +112,7 @@ impl Enclave {
             chores: Semaphore::new(limits.chores_at_once),
             signals: Arc::default(),
             leaving: stopping.child_token(),
+            dismissal: stopping.child_token().into(),
             lost_to_clone: watch::Sender::new(()),
             stopping,
             succession,

@@ -65,6 +65,8 @@ pub struct Env {
     pub stopping: CancellationToken,
     /// Cancelled no later than that, when the host takes no new clients and no more tenants.
     pub leaving: CancellationToken,
+    /// A child of `stopping`.
+    pub(crate) dismissal: Mutex<CancellationToken>,
     pub succession: Succession,
     /// Changes whenever a clone is found to have one of this host's tenants, or has gone and may have had any.
     pub(crate) lost_to_clone: watch::Sender<()>,
@@ -163,6 +165,17 @@ impl Env {
         if before.contains(&Condition::Cloned) && !is_cloned {
             self.lost_to_clone.send_replace(());
         }
+    }
+
+    /// Is cancelled when a client that connects now is to be seen off, if it is relayed.
+    pub fn dismissal(&self) -> CancellationToken {
+        self.dismissal.lock().child_token()
+    }
+
+    /// Sees off the clients that are connected now, as a host that stops does, once they are relayed. They may come back.
+    pub fn dismiss_relayed_clients(&self) {
+        let earlier = std::mem::replace(&mut *self.dismissal.lock(), self.stopping.child_token());
+        earlier.cancel();
     }
 
     pub(crate) fn report(&self, event: Event) {

@@ -192,6 +192,12 @@ impl Task {
                     env.mirrors.beat(&heartbeat);
                 }
             }
+            Action::DismissClients => {
+                tracing::warn!(
+                    "this host is short of processor time, and sends its relayed clients to others"
+                );
+                env.dismiss_relayed_clients();
+            }
             Action::Watch(ports) => {
                 self.listeners.retain(|port, _| ports.contains(port));
                 for port in ports {

@@ -183,7 +183,7 @@ impl Connection {
             self.bound.get_or_insert_with(|| Bound {
                 charge: charge.share().empty_charge(),
                 shed: None,
-                stopping: Some(Rare::new(Box::pin(env.stopping.child_token().cancelled_owned()))),
+                stopping: Some(Rare::new(Box::pin(env.dismissal().cancelled_owned()))),
                 _claim: env.relayed_clients.token(),
                 _connected: env.fronts.connect(Front::Records),
             });

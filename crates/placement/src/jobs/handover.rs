@@ -7,10 +7,10 @@
 use std::time::Duration;
 
 use keelbox_chain::{FenceKind, Generation, Head, HostName, Label, Placement, TenantName};
-use keelbox_enclave::{Error, ledger_out_of_reach};
+use keelbox_enclave::{Error, Released, ledger_out_of_reach};
 use keelbox_machine::level::Level;
 use keelbox_seal::MoveOrder;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Placer,
@@ -21,6 +21,8 @@ use crate::{
 const ADOPT_DEADLINE: Duration = Duration::from_secs(2);
 /// A move is given up when its target takes no bytes, or the tenant is not served, for this long.
 const STALL: Duration = Duration::from_secs(5);
+/// A sick host's drain may be stuck for good. One that is only slow should end, since a bar leaves its writes in doubt.
+const SICK_DRAIN: Duration = Duration::from_secs(4);
 const POLL: Duration = Duration::from_millis(20);
 /// An owner that does not answer within this is barred.
 const OWNER_DEADLINE: Duration = Duration::from_secs(2);
@@ -202,6 +204,28 @@ impl Placer {
         limit: Option<usize>,
         asked_by: Option<&Label>,
     ) -> Result<Head, Error> {
+        self.prepare(name, to).await?;
+        self.give(self.enclave.release(name).await?, to, placement, limit, asked_by).await
+    }
+
+    /// The same for a host that is sick. It needs neither the disk nor the tenant's committer.
+    pub(super) async fn escape(
+        &self,
+        name: &TenantName,
+        to: &HostName,
+        placement: Placement,
+    ) -> Result<Head, Error> {
+        let head = self.prepare(name, to).await?;
+        match timeout(SICK_DRAIN, self.enclave.release(name)).await {
+            Ok(released) => self.give(released?, to, placement, None, None).await,
+            Err(_) => self.offer(&head, std::slice::from_ref(to), placement).await.inspect(
+                |_| tracing::warn!(tenant = %name, %to, "handed over a tenant that could not be drained"),
+            ),
+        }
+    }
+
+    /// Readies `to` while the tenant is served. Returns the head from before any fence that this has taken.
+    async fn prepare(&self, name: &TenantName, to: &HostName) -> Result<Head, Error> {
         let head = self.enclave.tenant(name).await?.served().await?.0;
         // Asking also opens the link on which the offer will travel, while the tenant is still served.
         let (status, host, group) = (self.ask_status(to).await, to.clone(), self.env.layout.group_of(name));
@@ -231,8 +255,18 @@ impl Placer {
             }
             _ => return Err(Error::TryAgain(format!("{to} is out of reach"))),
         }
-        self.require_leader(name).await?;
-        let released = self.enclave.release(name).await?;
+        self.require_leader(name).await.map(|()| head)
+    }
+
+    async fn give(
+        &self,
+        released: Released,
+        to: &HostName,
+        placement: Placement,
+        limit: Option<usize>,
+        asked_by: Option<&Label>,
+    ) -> Result<Head, Error> {
+        let name = released.head.descriptor().name.clone();
         let (generation, from) = (released.head.generation(), Some(self.env.me.run));
         let offer = Offer {
             name: name.clone(),

@@ -28,6 +28,10 @@ impl Placer {
                 let given = self.hand_over(tenant, &to, placement, limit, None).await;
                 given.inspect_err(|error| tracing::info!(%tenant, %to, %error, "could not hand over"))
             }
+            Job::Escape { to, placement } => {
+                let given = self.escape(tenant, &to, placement).await;
+                given.inspect_err(|error| tracing::info!(%tenant, %to, %error, "could not hand over"))
+            }
             Job::Offer { cause, to, placement } => self.offer(head, &to, placement).await.inspect(|head| {
                 let to = &head.descriptor().owner.host;
                 tracing::warn!(%tenant, %to, ?cause, "handed over a tenant that cannot be served here");

@@ -32,8 +32,10 @@ impl Planner {
             processor_wait,
             fellows.iter().map(|status| status.disk_lag).collect(),
         );
-        let cell = view.hosts.mirrors().iter().filter_map(|host| view.strain_of(host)).collect();
-        view.health.starvation.note(processor_wait, cell);
+        let cell = Vec::from_iter(view.hosts.mirrors().iter().filter_map(|host| view.strain_of(host)));
+        view.health.note_wait(processor_wait, &cell, view.tenants.owned.len() > 0, now);
+        view.health.review_sickness(now);
+        self.actions.extend(view.health.starvation.dismisses_clients().then_some(Action::DismissClients));
 
         let deaf = view.health.deaf.iter().filter(|(_, length)| *length >= LASTING);
         let mut conditions =

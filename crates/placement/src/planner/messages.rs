@@ -78,7 +78,7 @@ pub(crate) enum Outcome {
     Failed,
 }
 
-/// Each but the first three is answered by one event, and is not repeated before that.
+/// Each but the first four is answered by one event, and is not repeated before that.
 #[derive(Debug)]
 pub(crate) enum Action {
     /// Send this heartbeat and report these conditions. The disk keeps room for the `fellows`' tenants.
@@ -87,6 +87,8 @@ pub(crate) enum Action {
         conditions: Vec<Condition>,
         fellows: Vec<Status>,
     },
+    /// See off the clients that this host relays.
+    DismissClients,
     /// Listen to exactly these ports.
     Watch(BTreeSet<Endpoint>),
     /// Turn down the writes that wait for a mirror. With `if_anchored`, only if some mirror has answered this generation.
@@ -113,6 +115,8 @@ pub(crate) enum Job {
     TakeOver { cause: Cause, newest: Option<Head>, bar: bool, succession: Succession },
     /// Drain it for another host, which declines if it already owns `limit` tenants.
     HandOver { to: HostName, placement: Placement, limit: Option<usize> },
+    /// Drain it for a whole holder, because this host is sick. If the drain does not end, that holder has this host barred.
+    Escape { to: HostName, placement: Placement },
     /// It cannot be served here, so ask these holders in turn to take it.
     Offer { cause: Cause, to: Vec<HostName>, placement: Placement },
     /// Change its holders. With no `drain`, writes that wait for a mirror are turned down.

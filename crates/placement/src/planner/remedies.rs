@@ -8,7 +8,6 @@ use super::{Change, Replacement, cost};
 use crate::view::{
     SETTLED, View,
     liveness::Opinion,
-    strain::Strain,
     tenants::{ATTACHING, Lineup, Owned},
 };
 
@@ -128,7 +127,7 @@ fn leave(view: &View, owned: &Owned) -> Option<Remedy> {
     let mirrors = owned.lineup.mirrors.iter().filter(|it| !owned.progress.is_absent(it)).cloned();
     let mut heirs = Vec::from_iter(mirrors.chain(spares(view, owned)));
     heirs.retain(|heir| view.status_of(heir).is_some_and(|it| view.can_own(heir, it, owned.lineup.group)));
-    heirs.retain(|heir| view.must_own_nothing() || view.strain_of(heir).is_some_and(Strain::has_room));
+    heirs.retain(|heir| view.is_better_off(heir));
     heirs.sort_by_key(|heir| view.status_of(heir).is_some_and(|it| it.well_for.is_zero()));
     (!heirs.is_empty()).then_some(Remedy::Leave(heirs))
 }

@@ -109,9 +109,15 @@ impl Planner {
             Remedy::Leave(heirs) => {
                 let last_try = |heir: &&HostName| self.setbacks.last(&((*heir).clone(), Some(name.clone())));
                 let to = heirs.iter().filter(has_room).min_by_key(last_try)?;
-                return self
-                    .may_try(to, name, URGENT_PAUSE)
-                    .then(|| hand_over(to, view.placement_after_loss(lineup)));
+                let placement = view.placement_after_loss(lineup);
+                let escapes = view.health.escapes_at_once(now).filter(|_| owned.progress.whole.contains(to));
+                return self.may_try(to, name, URGENT_PAUSE).then(|| match escapes {
+                    None => hand_over(to, placement),
+                    Some(most) if self.handovers.get(to) >= Some(&most) => Fit::Later,
+                    Some(_) => {
+                        Fit::Now(Errand::Handover(to.clone()), Job::Escape { to: to.clone(), placement })
+                    }
+                });
             }
             Remedy::GoHome(home) => {
                 let is_due = has_room(&home) && self.may_try(home, name, view.status_of(home)?.well_for);

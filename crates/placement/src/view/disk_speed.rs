@@ -83,7 +83,7 @@ pub(super) fn push<T>(window: &mut VecDeque<T>, value: T) {
     }
 }
 
-pub(super) fn quartile(mut values: Vec<Duration>, which: usize) -> Duration {
+fn quartile(mut values: Vec<Duration>, which: usize) -> Duration {
     values.sort_unstable();
     values.get(values.len() * which / 4).copied().unwrap_or_default()
 }

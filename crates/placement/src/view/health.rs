@@ -6,11 +6,19 @@ use keelbox_machine::Moment;
 use keelbox_region::Promised;
 use tokio::time::Instant;
 
-use super::{disk_speed::DiskSpeed, relapses::Relapses, strain::Starvation};
+use super::{
+    disk_speed::DiskSpeed,
+    relapses::Relapses,
+    strain::{Starvation, Strain},
+};
 
 /// For so long, a leader's silence is put down to a slow path if anchors still get through. Past it the host counts as cut
 /// off all the same, since it could boot no tenant.
 const SLOW_PATH: Duration = Duration::from_secs(10);
+
+/// How many tenants leave a sick host for each heir at once: at first, and at most. It doubles in between, at this interval.
+const ESCAPES_AT_ONCE: (usize, usize) = (16, 128);
+const ESCAPES_DOUBLE: Duration = Duration::from_millis(500);
 
 /// What the enclave says of itself at this moment.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +42,7 @@ pub(crate) struct Health {
     pub starvation: Starvation,
     pub well_since: Moment,
     relapses: Relapses,
+    sick_since: Option<Moment>,
     pub last_disk_fault: Option<Moment>,
     /// Since when it has missed every neighbour, while the ledger has heard some of them.
     pub isolated_since: Option<Moment>,
@@ -102,6 +111,25 @@ impl Health {
     /// What the time for which it has been well counts for.
     pub fn well_for(&self, now: Moment) -> Duration {
         self.relapses.discount(now - self.well_since)
+    }
+
+    /// Takes the longest wait for a processor since the last tick.
+    pub fn note_wait(&mut self, wait: Duration, cell: &[Strain], has_tenants: bool, now: Moment) {
+        if self.starvation.note(wait, cell, has_tenants, now) {
+            self.relapses.note_starvation(now);
+        }
+    }
+
+    /// Once a tick, after the verdicts on its disk and its processor.
+    pub fn review_sickness(&mut self, now: Moment) {
+        let is_sick = self.disk.is_slow() || self.vitals.is_disk_failing || self.starvation.is_starved();
+        self.sick_since = is_sick.then(|| self.sick_since.unwrap_or(now));
+    }
+
+    /// `None` unless it is sick. A few at a time disturb nobody, but each may be stuck, and all must go in a bounded time.
+    pub fn escapes_at_once(&self, now: Moment) -> Option<usize> {
+        let doublings = (now - self.sick_since?).div_duration_f32(ESCAPES_DOUBLE) as u32;
+        Some(ESCAPES_AT_ONCE.0 << doublings.min((ESCAPES_AT_ONCE.1 / ESCAPES_AT_ONCE.0).ilog2()))
     }
 
     pub fn has_bad_disk(&self) -> bool {

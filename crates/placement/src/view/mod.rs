@@ -187,14 +187,24 @@ impl View {
         ports
     }
 
-    /// It is draining, or its disk is full, slow or failing.
-    pub fn must_own_nothing(&self) -> bool {
-        self.health.has_bad_disk() || self.hosts.is_draining(&self.me.host)
+    /// It is draining or starved, or its disk is full, slow or failing.
+    pub fn should_own_nothing(&self) -> bool {
+        self.health.has_bad_disk()
+            || self.hosts.is_draining(&self.me.host)
+            || self.health.starvation.is_starved()
     }
 
-    /// The same, or it is starved.
-    pub fn should_own_nothing(&self) -> bool {
-        self.must_own_nothing() || self.health.starvation.is_starved()
+    /// Whether a host that is willing is clearly free of what makes this one give tenants up. One that is on the brink would
+    /// only hand them back.
+    pub fn is_better_off(&self, host: &HostName) -> bool {
+        let Health { vitals, disk, .. } = &self.health;
+        if vitals.is_disk_failing || disk.is_slow() || self.hosts.is_draining(&self.me.host) {
+            true
+        } else if vitals.is_disk_full {
+            self.status_of(host).is_some_and(|status| status.room_bytes > 0 || status.is_settled())
+        } else {
+            self.strain_of(host).is_some_and(Strain::has_room)
+        }
     }
 
     /// That of a neighbour which is alive.

@@ -11,6 +11,7 @@ use super::SETTLED;
 
 /// The longest wait is then a little over five minutes.
 const MOST_RELAPSES: u32 = 5;
+const STARVATION_RELAPSES: u32 = 2;
 /// A loss is no relapse once this many waits have passed since the last.
 const WAITS_TO_RECOVER: u32 = 6;
 
@@ -29,6 +30,12 @@ impl Relapses {
             Some(gap) if gap < wait * WAITS_TO_RECOVER => MOST_RELAPSES.min(self.count + 1),
             _ => 0,
         };
+    }
+
+    /// A host that is short of processor time seems well as soon as its tenants have gone, so its being so proves less.
+    pub fn note_starvation(&mut self, now: Moment) {
+        self.note_loss(now);
+        self.count = self.count.max(STARVATION_RELAPSES);
     }
 
     pub fn discount(&self, well_for: Duration) -> Duration {

@@ -171,3 +171,25 @@ fn a_tenant_that_comes_to_a_host_is_offered_only_for_faults_that_follow() {
         assert_ne!(model.owner(0), 1);
     }
 }
+
+/// B3060.
+#[test]
+fn hosts_that_are_all_on_the_brink_of_full_hand_nothing_round() {
+    let mut model = Model::new(3, 10, 1000);
+    let fill = |model: &mut Model, full: &[usize]| {
+        for host in 0..3 {
+            let vitals = &mut model.process(host).vitals;
+            (vitals.is_disk_full, vitals.room_bytes) = (full.contains(&host), 0);
+        }
+    };
+    fill(&mut model, &[0, 1, 2]);
+    model.run(2);
+    for turn in 0..30 {
+        fill(&mut model, &[turn % 3, (turn + 1) % 3]);
+        model.run(3);
+    }
+    assert_eq!(model.fences, 0);
+    fill(&mut model, &[0]);
+    model.run(12);
+    assert!((0..30).all(|tenant| model.owner(tenant) != 0));
+}

@@ -345,7 +345,7 @@ impl Model {
                 process.heartbeat = Some((heartbeat, process.planner.strain()));
             }
             Action::Watch(ports) => self.process(host).watched = ports,
-            Action::GiveUpWrites { .. } => {}
+            Action::GiveUpWrites { .. } | Action::DismissClients => {}
             Action::List(ties) => {
                 self.listed.get_mut(&host).unwrap().0.ties = ties;
                 let list = self
@@ -389,7 +389,9 @@ impl Model {
             Job::TakeOver { succession, .. } => {
                 return self.fence(host, head, |next| succession.apply(next, &old.owner.host));
             }
-            Job::HandOver { to, placement, .. } => (number(to.as_str()), placement),
+            Job::HandOver { to, placement, .. } | Job::Escape { to, placement } => {
+                (number(to.as_str()), placement)
+            }
             Job::Offer { to, placement, .. } => (number(to[0].as_str()), placement),
         };
         let succession = self.hosts[to].as_mut()?.planner.succession(old, placement);
