@@ -42,7 +42,24 @@ On real processes, with three hosts of three tenants, hosts were pinned to one c
 
 No client got an error, and no write was lost.
 
+## A debt in place of a quartile
+
+On 300 hosts, machines with stolen time set the p99 and kept their tenants. The quartile asked for a long wait in nearly every heartbeat, which a quota gives and a hypervisor does not.
+
+| Option | Verdict |
+|---|---|
+| A lower threshold for the quartile | By reading: two seconds of mild noise would move a whole host, for a gain smaller than the move's cost |
+| A probe on a thread of its own | By reading: Linux favours a sleeper, so it would miss a crowded machine |
+| **Add up the wait beyond the limit, and move at 0.8 s** | Built. The time to a verdict follows from the harm: 1.6 s at 60 ms, 10 s at 18 ms, never at 10 ms |
+| One spell in a cell at a time, with a pause after it | By reading: a grave shortage would wait minutes for a neighbour's mild one |
+| A host's own spells raise the debt that it needs | By reading: under a lasting quota each return would end in a longer collapse. Its own spells delay its tenants' return instead |
+| **Its neighbours' spells raise it,** up to 16 times | Built. A shortage that goes round a cell, every 3 to 20 s for ten minutes, makes at most six spells |
+
+The constants are not fitted to real machines, whose waits nobody has recorded. In the simulator, a host with half its time stolen in bursts of 20 ms sheds its tenants within 20 s beside neighbours that lose 5%, and not beside ones that lose half too.
+
+With a real quota of a third and 133 tenants, all had gone after 6.3 s, with no error. That is about what the quartile took. With a quota on all three hosts there was no fence.
+
 ## What is left
 
-- A starved host still relays for the clients that it has. Only a balancer that follows `/health` takes new ones elsewhere.
-- A lost zone is still treated host by host, and its repair is not paced by clients' waits.
+- [Some clients stay with a starved host](bugs/B3053-a-starved-host-keeps-its-tenants.md#what-is-left).
+- With two members of a cell starved, nothing moves. The third would have three times its load.
