@@ -90,6 +90,7 @@ Two tests of `test_pipelines_moved.py` failed in one minute, in a build with new
 | | 14 loops | 1 of 1 failed, with two of the same errors | Not run |
 
 So starving them is enough. By reading, the first gets the refusal that is meant for a client that has been kept from sending for 4 s. The second is a flood, and had not been given its own cores. Neither test was changed.
+Beside 6 loops on a busy machine, the second's only errors were `TRYAGAIN`: 4,000 logins at the new owner outlasted a write's 4 s. That is the right answer.
 
 `test_a_stranger_who_knows_a_name_cannot_hold_that_tenants_lock` has a write wait behind a `KEYS` of a million keys, and demands no error. It was suspected that a stranger's login still kept the lock.
 These are rounds of 13 s, at a load of 170 to 195.

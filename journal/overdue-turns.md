@@ -109,3 +109,12 @@ A seeded test has one thread and 4,000 such connections, whose pressing turns ta
 | 4,000 | 100 | 12.0 | 0.6 | 14,160 | 10,704 |
 
 The bound is not absolute. At that cost a thread hears about 30,000 writers in 600 ms. Past that a reply can be late again, though a write that is 4 s old still never runs.
+
+## Hosts with a tenth of a core
+
+Three hosts at the peak got 0.04 to 0.1 cores each, beside 30 redis-py clients with their default retries. In four runs, 0, 0, 2 and 6 increments counted twice. With no time-out, 47 of about 500 replies took over 5 s, and two of those were successes.
+A round of pressing turns took seconds there, by reading mostly for streams that would never send anything again.
+
+[A patch](logins-by-source-and-foremost-replies.patch) lets a connection of redis-py's or go-redis's that is owed a reply go first among the pressing ones. It showed no gain: 61 replies took over 5 s, and five were successes. Its test's control also fails. So such hosts can still make a stock client write twice.
+
+Refusing sooner on a slow host was not built. The wait for a turn varied from 1 to 7 s, so the last one says little of the next.

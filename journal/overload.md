@@ -60,3 +60,39 @@ The guess that running a flight's first request had caused this was wrong: the b
 - Refusing is not free: the bytes are still decrypted and parsed, in the tenant's own share of the processor. So the busiest tenants of a flood cannot even be refused as fast as they send, and their waits stay at some seconds until it ends.
 - Fewer writes are acknowledged for each second of a flood, since that work competes with them. A parser that skips a refused request's words would save their copies, about a tenth of the profile.
 - A flood on a host whose disk or mirrors are the limit, and not its processors, is still left to the 2 s hold on writes and the 4 s deadline.
+
+## First replies in a flood of many tenants
+
+With 1,500 tenants a host, [nearly every `UNKNOWN` was a reworded first refusal](bugs/B3048-a-flood-gave-unknown.md).
+
+| Option | Verdict |
+|---|---|
+| Word it `ERR` or `FENCED` | Not built. The first tells a program not to try again, and the second that the tenant has moved |
+| Let `TRYAGAIN` stand for an eager client | Not built. It weakens the promise about first replies, and a long pipeline on a slow link can look eager |
+| Refuse the whole flight, until it has surely ended | Not built. That takes 10 s, and a stream has no end |
+| **Keep a byte back, so that no flight begins inside a backlog** | Kept |
+| Run the first request if the owner sees another behind it | Built first. The owner often sees none, since the conversation has refused them |
+| **Run it if the connection's card says that it pipelines** | Kept |
+| Give pressing turns a third of every thread, and not of one | [Lost](pressing-on-every-thread.patch). Under a quota that is all of the time, and it went on refusals |
+
+Three hosts of four threads each had a quota of one core, and were offered 100,000 writes a second each for 10 s. Each figure is one run, on a machine of 32 cores with a load of 35 to 135.
+Runs of one build differed twofold in what they acknowledged, so only the counts of `UNKNOWN` say much. No answer was wrong, nothing was fenced, and other clients were calm 2 to 4 s after the flood.
+
+| | `UNKNOWN` of the flood's 3 million | Thousands acknowledged |
+|---|---|---|
+| Before | 5,592; 6,104 | 542; 410 |
+| With the byte kept back | 5,564 | 377 |
+| And the first request run, if the owner sees another | 1,691 | 341 |
+| The last two rows, with more pressing turns | 8,008; 3,726 | 146; 98 |
+| **With the card instead** | 258 | 211 |
+
+So the byte gains nothing there. It is meant for 133 tenants a host, behind a balancer, at 200,000 writes a second on 0.7 cores. One pair of runs had 4 reworded refusals without it and 1 with it, which proves little. Its evidence is its test.
+
+The card first said so of redis-py and go-redis too. That was a mistake: a write of theirs that runs at 3.9 s, and is answered late, runs twice.
+
+## A flood of S3
+
+The same hosts, with 133 tenants each, were offered 8,000 small `PUT`s a second each. No request to S3 failed, nothing was fenced, and all was calm 4 s after the flood. The longest wait was 13 s, and most of the same tenants' Redis writes got `TRYAGAIN` meanwhile.
+With half a core, which the other clients nearly filled by themselves, they were not calm after 13 s.
+
+S3 refuses nothing by age, and that was left so. A connection has one request under way, so the backlog is bounded by the connections, and the libraries wait a minute.

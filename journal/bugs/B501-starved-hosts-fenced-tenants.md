@@ -41,3 +41,8 @@ The limit of 5 s could go by a `Clock` too. Neither was built, since each slows 
 
 Real hosts with a quota of 25%, 10% and 3% of a core served 30 busy tenants for 12 s, once each, with no fence and no error. `test_starved_hosts_fence_nothing_and_fail_no_write` in
 `tests/clients/test_starved.py` is the first of those runs. The failed run had far more tenants.
+
+## With 133 tenants a host
+
+Three hosts at the peak got a tenth of a core each. One of two runs gave 32 fences, 1,078 `FENCED` and 1,422 `UNKNOWN`. Each fence was a hand-over that placement had ordered, so that is a third path. Why it was ordered was not traced.
+Five other runs, with 0.04 to 0.1 cores, fenced nothing and still gave 51 to 958 `UNKNOWN`. So `UNKNOWN` needs no fence there. [B3048](B3048-a-flood-gave-unknown.md) has two ways to it.

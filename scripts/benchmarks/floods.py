@@ -78,6 +78,18 @@ def flooded_pipelines(options: Options) -> Figures:
     return {"longest silence s": max(silences), "UNKNOWN": sum(doubts)}
 
 
+def flooded_tenants(options: Options) -> Figures:
+    """Three hosts share three cores, and each is offered 100,000 writes a second by 1,500 like tenants."""
+    with fresh(options, [*shape(3, 3, 4500), "--threads", str(CORES)]) as fleet:
+        shared, fleet.spare_cores = fleet.spare_cores[:3], fleet.spare_cores[3:]
+        for host in fleet.hosts.values():
+            confine(host["pid"], shared)
+        flood = "--rate 100000 --tenant-skew 0 --threads 3 --patience 2s --timeout 30s --warmup 0s".split()
+        report = fleet.start_load(*flood, "--read-back", "1", "--duration", f"{options.seconds}s").report()
+    print(f"waits {waits(report['writes'])}, failures {report['failures']}", flush=True)
+    return {"acknowledged": report["writes"]["count"], "UNKNOWN": report["failures"].get("UNKNOWN", 0)}
+
+
 def storm(options: Options, timeout_ms: int) -> float:
     """The seconds until all are in at a host of one core. They try again within 100 ms of a time-out."""
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -105,6 +117,7 @@ def reconnect_storm(options: Options) -> Figures:
 
 CASES: dict[str, Case] = {
     "flooded-pipelines": flooded_pipelines,
+    "flooded-tenants": flooded_tenants,
     "reconnect-storm": reconnect_storm,
     "short-floods": partial(short_floods, tenants=33, connections=4),
     "short-floods-of-one": partial(short_floods, tenants=1, connections=128),

@@ -115,6 +115,7 @@ impl Profile {
             dialect,
             is_eager: false,
             pipelines: false,
+            has_left: false,
         }
     }
 

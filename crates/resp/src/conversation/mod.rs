@@ -151,6 +151,7 @@ pub struct Conversation {
     eager_writes: u8,
     /// As on its card.
     pipelines: bool,
+    has_left: bool,
     /// How many have been taken.
     requests: u64,
     multi: Multi,
@@ -212,6 +213,7 @@ impl Conversation {
             strain: None,
             eager_writes: 0,
             pipelines: false,
+            has_left: false,
             requests: 0,
             multi: Multi::default(),
             scripts: Scripts::default(),
@@ -390,7 +392,8 @@ impl Conversation {
 
     /// What the owner is to know of this connection, if that is news and it `has_room`.
     pub fn next_card(&mut self, has_room: impl FnOnce() -> bool) -> Option<Card> {
-        if !self.pipelines && !self.asked.is_empty() && !self.outbox.first.is_alone() {
+        let is_pipeline = !self.asked.is_empty() && !self.outbox.first.is_alone();
+        if is_pipeline && !self.pipelines && !self.habits.awaits_each_flight {
             (self.pipelines, self.owes_card) = (true, true);
         }
         let is_due = self.owes_card && has_room();
@@ -398,6 +401,7 @@ impl Conversation {
         is_due.then(|| Card {
             is_eager: self.is_eager(),
             pipelines: self.pipelines,
+            has_left: self.has_left,
             ..self.profile.card(self.outbox.dialect, self.clock.now)
         })
     }

@@ -545,6 +545,27 @@ fn a_blocking_pop_that_has_waited_for_its_turn_takes_nothing_for_a_client_that_h
     }
 }
 
+/// B3530
+#[test]
+fn an_owner_that_sits_on_a_blocking_pop_is_told_that_its_client_has_left() {
+    for (request, closes, is_told) in
+        [("BLPOP a 0\n", true, true), ("BLPOP a 0\n", false, false), ("LPOP a\n", true, false)]
+    {
+        let mut driver = Driver::asking(request);
+        driver.sent();
+        if closes {
+            driver.conversation.note_end_of_input();
+        }
+        driver.settle();
+        assert!(!driver.conversation.next_card(|| true).unwrap().has_left);
+        driver.wait(SECOND);
+        assert_eq!(driver.conversation.next_card(|| true).is_some_and(|it| it.has_left), is_told);
+        // One that had run already is still answered.
+        driver.succeed();
+        assert_eq!(driver.told(), ":1");
+    }
+}
+
 /// B3047
 #[test]
 fn a_slow_login_is_dropped_once_its_client_has_left_unless_it_has_sent_more() {

@@ -65,12 +65,17 @@ impl Conversation {
         matches!(&self.stage, Stage::Blocking(wait) if wait.pause.is_some())
     }
 
-    /// Whether only an attempt awaits its answer, and this host has kept that waiting. Its client may have left meanwhile.
-    pub fn has_stale_attempt(&self) -> bool {
-        matches!(self.stage, Stage::Blocking(_))
+    /// `None` unless only an attempt awaits its answer.
+    fn attempt_turns_stale(&self) -> Option<Instant> {
+        let is_attempt = matches!(self.stage, Stage::Blocking(_))
             && self.asked.len() == 1
-            && matches!(self.asked[0].batch.kind, Kind::Blocking(_))
-            && self.clock.now >= self.asked[0].arrival.since + OVERDUE
+            && matches!(self.asked[0].batch.kind, Kind::Blocking(_));
+        is_attempt.then(|| self.asked[0].arrival.since + OVERDUE)
+    }
+
+    /// Whether only an attempt awaits its answer, and has been kept waiting. Its client may have left meanwhile.
+    pub fn has_stale_attempt(&self) -> bool {
+        self.attempt_turns_stale().is_some_and(|stale| self.clock.now >= stale)
     }
 
     /// The same if it has, so that the attempt must take nothing. One that closes its side at once may still be reading.
@@ -139,6 +144,14 @@ impl Conversation {
 
     /// Says whether anything has happened.
     pub(super) fn judge_wait(&mut self) -> bool {
+        // An owner that has been sent the attempt may not have come to it yet.
+        if !self.has_left
+            && self.inbox.last_words.is_some()
+            && self.attempt_turns_stale().is_some_and(|stale| self.clock.is_past(stale))
+        {
+            (self.has_left, self.owes_card) = (true, true);
+            return true;
+        }
         let Stage::Blocking(wait) = &mut self.stage else { return false };
         let (now, has_gone) = (self.clock.now, self.inbox.last_words.is_some());
         let Some(next) = wait.pause else {

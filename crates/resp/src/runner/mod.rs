@@ -103,6 +103,8 @@ pub struct Runner {
     must_check: bool,
     /// Its writes are outrunning the sweeper.
     must_yield: bool,
+    /// As on the client's card.
+    has_left: bool,
 }
 
 struct Queued {
@@ -205,6 +207,7 @@ impl Runner {
             checked_pause: None,
             must_check: false,
             must_yield: false,
+            has_left: false,
         })
     }
 
@@ -229,6 +232,7 @@ impl Runner {
     /// Has `CLIENT LIST` say this of the connection.
     pub fn show(&mut self, card: roll::Card) {
         (self.pacing.is_eager, self.pacing.pipelines) = (card.is_eager, card.pipelines);
+        self.has_left = card.has_left;
         self.listed.get_or_insert_with(|| self.job.stay.roll.entry()).show(card);
     }
 
@@ -374,6 +378,8 @@ impl Runner {
     /// Takes a step, and says whether anything has happened.
     pub fn poll(&mut self, context: &mut Context, mut means: Means) -> bool {
         self.notice_thaw();
+        means.is_out_of_touch |= self.has_left
+            && self.queue.front().is_some_and(|first| matches!(first.order.batch.kind, Kind::Blocking(_)));
         let mut has_moved = match self.state {
             State::Idle if self.closed.poll(context).is_ready() => self.leave(),
             State::Idle if self.leash.as_mut().is_some_and(|(_, ending)| ending.poll(context).is_ready()) => {

@@ -30,8 +30,11 @@ pub struct Card {
     pub dialect: Dialect,
     /// It sends requests as they arise, so an overloaded host may refuse those that have waited.
     pub is_eager: bool,
-    /// It has had a flight of several requests, so the refusal of a flight's first may have to be worded `UNKNOWN`.
+    /// It has had a flight of several requests, so the refusal of a flight's first may have to be worded `UNKNOWN`. It is
+    /// never said of a library that resends, for which a write that runs late is worse.
     pub pipelines: bool,
+    /// It has closed while a blocking command was kept waiting, so no attempt may take anything for it.
+    pub has_left: bool,
 }
 
 impl Card {

@@ -120,15 +120,18 @@ fn only_short_writes_ahead_of_replies_show_an_eager_client() {
 
 #[test]
 fn an_owner_is_told_of_a_pipeline_even_if_it_is_sent_only_the_first_request() {
-    for (rest, pipelines) in [("", false), ("DEL a\n", true)] {
-        let mut driver = Driver::logged_in();
+    for (library, rest, pipelines) in
+        [("ioredis", "", false), ("ioredis", "DEL a\n", true), ("redis-py", "DEL a\n", false)]
+    {
+        let mut driver = Driver::asking(&format!("CLIENT SETINFO LIB-NAME {library}\n"));
         driver.conversation.next_card(|| true);
         driver.conversation.note_strain(Strain::Crowd);
         let came = driver.around.now;
         driver.around.now += CROWDED_AGE;
         driver.send_since(format!("INCR a\n{rest}").as_bytes(), came);
         assert_eq!(driver.conversation.next_card(|| true).is_some_and(|it| it.pipelines), pipelines);
-        assert_eq!(driver.sent(), "incr");
+        let resends = library == "redis-py";
+        assert_eq!(driver.sent(), if resends { "incr del" } else { "incr" });
     }
 }
 
