@@ -82,7 +82,7 @@ fn tenants_do_not_run_from_a_shortage_that_goes_round_their_cell() {
     play_in_zones(3, 3, 6, |fleet, _| {
         fleet.run_for(3 * SECOND);
         let before: u64 = generations(fleet).iter().sum();
-        steal(fleet, |at, host| if (at / (6 * SECOND)) as usize % 3 == host { 75 } else { 0 }, 120 * SECOND);
+        steal(fleet, |at, host| if (at / (10 * SECOND)) as usize % 3 == host { 75 } else { 0 }, 120 * SECOND);
         let moves = generations(fleet).iter().sum::<u64>() - before;
         assert!((2..=18).contains(&moves), "{moves} moves");
     });
