@@ -35,7 +35,7 @@ Each row is one run, on a machine of 32 cores with a load of 55 to 160, where a 
 | And [a greeting is read before its socket moves](logins-by-source-and-foremost-replies.patch) | 227 after 26 s; 614 after 18 s | 656 after 22 s; 362 after 8 s |
 
 The last two rows ran while a simulator's test took three times as long as usual there, so they do not compare with the others. **They show that the storm is not cured for a host that is starved so far.**
-In the same minutes, the first row's door let 1,549 patient clients in within 8 s, so the new door may be slower for those there. In the last row, logins fell behind handshakes. The guess is that a slice which runs over makes a login old, and old ones get one turn in eight.
+The first and the fourth door then ran side by side, beside a third of the peak. The first let 1,640 patient clients in within 12 s, and the fourth, built without link-time optimization, 955 within 11 s. So the new door may be slower there. Of hasty clients, the first stopped at 230, and the fourth had 326 and went on. In the last row, logins fell behind handshakes. The guess is that a slice which runs over makes a login old, and old ones get one turn in eight.
 
 The second row still let 64 in ahead of their handshakes, and made none while it cleared the line's head. Now 32 **ushers** hold the lobby's places in the processor's queue, and each chooses one connection at its turn.
 Letting fewer in ahead was not built: each batch needs a word between two threads, and would wait for a round of the tenants.
