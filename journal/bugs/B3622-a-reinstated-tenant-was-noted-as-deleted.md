@@ -16,6 +16,8 @@ It is [B3621](B3621-a-tenant-was-denied-as-it-was-reinstated.md)'s kind. The led
 
 The archiver asks the ledger again after the hosts.
 
+The script still failed with that (B3630). Two more reads could straddle the reinstatement: the name's head was another tenant's, and then this one's chain existed, which means that it has been followed. So the head is read again after that too.
+
 ## Test
 
 The finder's script, which repeats a rewind until a round meets the moment. No test in CI forces that order.

@@ -36,11 +36,16 @@ pub(crate) async fn fates_within(
 }
 
 async fn fate(admin: &Admin, (name, tenant): &Key) -> Result<Fate> {
-    Ok(match admin.any_head(name).await? {
-        None => Fate::Unknown(None),
+    let mut head = admin.any_head(name).await?;
+    let is_followed =
+        head.as_ref().is_some_and(|it| it.tenant() != *tenant) && admin.has_chain(name, *tenant).await?;
+    // A reinstatement may have brought its chain back since that read.
+    if is_followed {
+        head = admin.any_head(name).await?;
+    }
+    Ok(match head {
         Some(head) if head.tenant() == *tenant && !head.is_deleted() => Fate::Alive(head),
-        Some(head) if head.tenant() == *tenant => Fate::Deleted,
-        Some(_) if admin.has_chain(name, *tenant).await? => Fate::Deleted,
+        Some(head) if head.tenant() == *tenant || is_followed => Fate::Deleted,
         other => Fate::Unknown(other),
     })
 }
