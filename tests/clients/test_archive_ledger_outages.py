@@ -176,9 +176,9 @@ def test_a_deletion_waits_for_an_archive_once_a_mirror_has_taken_over(labs: Labs
     lab.insist(tenant, "SET", "key", "archived")
     away = mirrors if is_away else []
     lab.stop(*away)
-    Archive.beside(lab).attempt("archive", "run", "--once", "--every=1day", "--timeout=10s")
+    ran = Archive.beside(lab).attempt("archive", "run", "--once", "--every=1day", "--timeout=10s")
     lab.start(*away)
-    assert registered(lab)
+    assert registered(lab), ran.stderr
     lab.insist(tenant, "SET", "key", "last")
     lab.settle()
     lose_the_ledger(lab)

@@ -526,6 +526,17 @@ for number in range(200):
     assert runner.output(python(work + show)) == runner.output(python(show))
 
 
+@pytest.mark.bug("B3631")
+def test_a_file_that_is_deleted_as_its_program_ends_keeps_no_room(runner: Runner) -> None:
+    set_quota(runner, "60MiB")
+    source = "file = os.open('f', os.O_CREAT | os.O_RDWR); os.remove('f')\n"
+    command = python(
+        AT_THE_QUOTA + source + "print(fits(os.write, file, bytes(35 << 20)), flush=True); os._exit(0)"
+    )
+    for number in range(12):
+        assert runner.output(command, f"--volume=v{number}") == "True\n"
+
+
 @pytest.mark.bug("B3610")
 @pytest.mark.parametrize(
     "change",

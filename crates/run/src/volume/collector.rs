@@ -104,6 +104,8 @@ impl Volume {
         let (end, ended) = oneshot::channel();
         self.await_round(Waiting::End(end));
         let _ = ended.await;
+        // Whoever opens the volume next does what cannot be done now.
+        let _ = self.empty_orphans().await;
     }
 
     /// Notes the end of a handle. Says whether the file's blocks have thereby become certain.

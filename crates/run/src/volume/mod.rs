@@ -34,7 +34,7 @@ use keelbox_volume::{
     protocol::{Failure, Verdict, check_name},
 };
 use parking_lot::{Condvar, Mutex};
-use rustix::{io::Errno, process};
+use rustix::{fs::FileType, io::Errno, process};
 use tokio::{
     runtime::Handle,
     sync::{Notify, oneshot, watch},
@@ -55,7 +55,7 @@ use self::{
     early::Exchange,
     link::Link,
     store::{Limits, Stop, Store},
-    tree::{Mounted, Tree},
+    tree::{Mounted, SetInode, Tree},
 };
 pub(crate) use self::{
     fuse::{Device, serve_probe, widen_read_ahead},
@@ -379,10 +379,27 @@ impl Volume {
     }
 
     async fn reap_orphans(self) -> Result<(), Errno> {
-        let mut last = 0;
-        while let Some(orphan) = self.call(|tree| tree.next_orphan(last)).await? {
-            self.call(|tree| tree.reap(orphan)).await?;
-            last = orphan;
+        self.for_each_orphan(|tree, orphan| tree.reap(orphan)).await
+    }
+
+    /// Call it when no process is left. The kernel may not let go of the last deleted files before the mount ends.
+    async fn empty_orphans(&self) -> Result<(), Errno> {
+        self.for_each_orphan(|tree, orphan| {
+            let inode = tree.inode(orphan)?;
+            if inode.kind() == FileType::RegularFile && inode.size > 0 {
+                tree.set_inode(orphan, SetInode { size: Some(0), ..SetInode::default() })?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn for_each_orphan(&self, act: impl Fn(&mut Tree, u64) -> Result<(), Stop>) -> Result<(), Errno> {
+        let mut last = Some(0);
+        while let Some(after) = last {
+            let step =
+                |tree: &mut Tree| tree.next_orphan(after)?.map(|it| act(tree, it).map(|()| it)).transpose();
+            last = self.call(step).await?;
         }
         Ok(())
     }
