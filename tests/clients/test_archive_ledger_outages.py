@@ -178,7 +178,8 @@ def test_a_deletion_waits_for_an_archive_once_a_mirror_has_taken_over(labs: Labs
     lab.stop(*away)
     ran = Archive.beside(lab).attempt("archive", "run", "--once", "--every=1day", "--timeout=10s")
     lab.start(*away)
-    assert registered(lab), ran.stderr
+    # A `status` that the ledger answers late lists no archive.
+    eventually(lambda: f"it is not registered: {ran.stderr}", lambda: registered(lab))
     lab.insist(tenant, "SET", "key", "last")
     lab.settle()
     lose_the_ledger(lab)
