@@ -14,7 +14,9 @@ The spur to a replaced owner was cut only after 200 ms of silence, so that its l
 
 ## Fix
 
-It gets a second at most.
+It is cut once requests have failed in ten tenths of a second.
+
+At first it got one second, whatever it said. That also cut a spur that was still delivering a subscriber's backlog after a planned move, if the scout had found the new owner first (B3632, found by a model that tested this fix; 4 of 4 runs at 4 Mbit/s).
 
 ## Test
 

@@ -50,6 +50,7 @@ pub struct Outpost {
     opened: AtomicU64,
     standing: watch::Sender<Standing>,
     has_doubt: AtomicBool,
+    setbacks: AtomicU64,
     /// Once it is cancelled, each connection is closed between two flights.
     pub stopping: CancellationToken,
 }
@@ -92,6 +93,7 @@ impl Outpost {
             opened: 0.into(),
             standing: watch::Sender::new(Standing::Seeking(None)),
             has_doubt: false.into(),
+            setbacks: 0.into(),
             stopping: CancellationToken::new(),
         }))
     }
@@ -125,6 +127,11 @@ impl Outpost {
     /// Whether, since the last call, a request has failed or has been waiting for long. The owner may then have been replaced.
     pub fn take_doubt(&self) -> bool {
         self.has_doubt.swap(false, Relaxed)
+    }
+
+    /// It grows whenever a request fails that another owner might have served.
+    pub fn setbacks(&self) -> u64 {
+        self.setbacks.load(Relaxed)
     }
 
     /// Serves a client for as long as it stays. `look` is told of each read, and must note every close that has happened by then, among the connections
@@ -235,6 +242,7 @@ impl<Look: Fn(Reading) -> Option<CancellationToken>> Way for Tunnels<Look> {
         }
         // An owner that has been cut off may fail every request at once, and never hear of its successor.
         if std::mem::take(&mut conversation.has_had_setback) {
+            self.outpost.setbacks.fetch_add(1, Relaxed);
             self.outpost.has_doubt.store(true, Relaxed);
         }
         if conversation.unanswered_since().is_some_and(|since| clock.is_past(since + DOUBT)) {

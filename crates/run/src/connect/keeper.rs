@@ -25,8 +25,9 @@ const SILENCE: Duration = Duration::from_millis(700);
 /// An owner that is in doubt, and has been silent for this long, is asked whether it is there. One that has been replaced then has
 /// no last answers to give.
 const QUIET: Duration = Duration::from_millis(200);
-/// For how long one that has been replaced may go on answering. If it does not know, its refusals would never end.
-const LAST_ANSWERS: Duration = Duration::from_secs(1);
+/// In so many ticks requests may still fail while an old spur is left. An owner that does not know that it has been replaced is
+/// never silent, and its refusals would never end.
+const REFUSING_TICKS: u32 = 10;
 /// How long a successor is looked for beside an owner that is heard.
 const SCOUT_LIMIT: Duration = Duration::from_secs(2);
 /// The pause between two logins that only find the same owner, and between two tries of its own address. Each doubles.
@@ -71,12 +72,17 @@ impl Listener {
         }
     }
 
-    /// Leaves the spur to its tunnels, for as long as it is never silent for longer than `patience`, and `at_most` so long.
-    fn retire(mut self, patience: Duration, mut at_most: Duration) {
+    /// Leaves the spur to its tunnels, for as long as it is never silent for longer than `patience`, and requests do not keep failing.
+    fn retire(mut self, patience: Duration, outpost: Arc<Outpost>) {
         tokio::spawn(async move {
-            while self.silence < patience && !at_most.is_zero() && Arc::strong_count(&self.spur) > 1 {
+            let mut refusing_ticks = 0;
+            while self.silence < patience
+                && refusing_ticks < REFUSING_TICKS
+                && Arc::strong_count(&self.spur) > 1
+            {
+                let setbacks = outpost.setbacks();
                 self.tick().await;
-                at_most = at_most.saturating_sub(TICK);
+                refusing_ticks += u32::from(outpost.setbacks() > setbacks);
             }
             self.spur.cut();
         });
@@ -116,14 +122,14 @@ impl Keeper {
             (self.say)(format!("reached the tenant's owner {way} {}", host.escape_debug()));
             let began = Instant::now();
             let mut listener = Listener { spur: spur.clone(), reads: 0, silence: Duration::ZERO };
-            let (next, patience, at_most) = tokio::select! {
+            let (next, patience) = tokio::select! {
                 biased;
-                () = spur.ending().cancelled() => (None, SILENCE, Duration::MAX),
-                next = self.watch(&mut listener, &owner) => (Some(next), QUIET, LAST_ANSWERS),
-                next = self.go_straight(&owner) => (Some(next), SILENCE, Duration::MAX),
+                () = spur.ending().cancelled() => (None, SILENCE),
+                next = self.watch(&mut listener, &owner) => (Some(next), QUIET),
+                next = self.go_straight(&owner) => (Some(next), SILENCE),
             };
             drop(spur);
-            listener.retire(patience, at_most);
+            listener.retire(patience, self.outpost.clone());
             found = match next {
                 Some(next) => next,
                 None => {
