@@ -26,6 +26,10 @@ An owner with no answer gives them up: subscribers are closed, and blocked comma
 
 `pytest tests/clients -k B3612`.
 
+## What is left
+
+A blocked command that was sent straight to the cut-off host still waits, as that host can reach no successor. One through `keelbox connect` moves on.
+
 ## Cost
 
 An outage of the ledger of over 30 s closes subscribers.

@@ -28,4 +28,4 @@ The guess is gone. A tenant that is recovered under its source's name now says s
 
 ## Cost
 
-The ledger keeps 32 bytes for each such recovery. One that an earlier release made, or that had an idempotency key, has no mark. A recovery to a time before it fails for that name, and lists the ids for `tenant recover --id`.
+The ledger keeps 32 bytes for each such recovery. One that an earlier release made, or that had an idempotency key, has no mark. The mark is keyed by the administrator, so it cannot be read either if the tenant had another fence before its first point, with another administrator or none. A recovery to a time before it fails for that name, and lists the ids for `tenant recover --id`.

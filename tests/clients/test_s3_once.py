@@ -189,6 +189,19 @@ def test_a_new_call_runs_though_it_has_an_earlier_ones_id(fleet: Fleet, tenant: 
         time.sleep(1.01 - time.time() % 1)
 
 
+@pytest.mark.bug("B3001", "B3600")
+def test_boto3s_first_attempt_is_a_new_call_only_after_a_first(fleet: Fleet, tenant: Tenant) -> None:
+    store = Store.with_bucket(fleet, tenant)
+    for key, ran, status, kept in [("one", 1, 200, b"other"), ("two", 2, 400, b"between")]:
+        assert store.send_signed("PUT", f"/{BUCKET}/{key}", naming(BOTO3, ran), b"same")[0] == 200
+        store.put(key, b"between")
+        time.sleep(1.01 - time.time() % 1)
+        assert store.send_signed("PUT", f"/{BUCKET}/{key}", naming(BOTO3, 1), b"other")[0] == status
+        assert store.get(key) == kept
+    assert store.send_signed("PUT", f"/{BUCKET}/one", naming(BOTO3, 1), b"same")[0] == 200
+    assert store.get("one") == b"same"
+
+
 @pytest.mark.bug("B3280")
 @pytest.mark.parametrize(
     "agent",
