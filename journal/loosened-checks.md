@@ -243,3 +243,20 @@ A model that wrote none of these changes read every test that differs from `f849
 | Two unit tests of hurried batches | They expect no wait, since that was taken out | As exact. The only call of `Tick::hurry` went with one, and has a test of its own again |
 | A tenant's own full sockets | Its clients read in turns | It still demands every reply. It was not run against B200 |
 | A job queue and a lock on Valkey | It waits for the jobs, and not for the worker's exit | As strict on Keelbox. RQ's clean exit is no longer checked |
+
+## The third round of fixes for 0.10.0
+
+A model that wrote none of these changes read every test that differs from `556c6a35`. No test was deleted, and no seed was dropped.
+
+| Test | Change | Second reader |
+|---|---|---|
+| A new S3 call runs though it has an earlier one's id, and the unit test of attempts' order | boto3's lower number with a later date is now a repeat | **Looser, and required:** running it was B3600. Such a request with another body must now be refused, and a first attempt after a first must still run. The other libraries keep their cases |
+| Only a lasting wait that its cell does not share is starvation | The harmless wait is 10 ms, where it was 15 | **Looser, and required** by B3053. The other five cases stay, three of them over a minute and not 2 s, and the verdict's beat is now exact. Five tests were added, one of them against false verdicts on noisy hosts |
+| Tenants do not run from a shortage that goes round their cell | It is new. Its turns went from 6 s to 10 s after it had failed its lower bound | A changed workload, with the same bounds and seed. At 6 s nothing moved, so the upper bound checked nothing. A unit test has turns of 3 to 20 s |
+| A deletion waits for an archive once a mirror has taken over (B3422) | It waits for the archive to be registered, where it asked once | As strict on the deletion, and its expected failure now has to pass. **The cause of the empty `status` was not shown,** and this test no longer notices one |
+| A backlog that has had all its replies | Its `PING` comes before the strain | Same assertions, from a narrower start. The old start has a new test, which allows no `UNKNOWN` (B3048) |
+| The lobby's two storms | They drop clients that have gone, as the door now does | Same limits and seeds, and three more cases. A new test holds the door itself to that |
+| B3122, B3410, B3411 and B3430 | Expected failures that now pass | Stricter. Their bodies are unchanged |
+| The planner's model | It has zones, waits and strains. It takes an escape for a handover, and ignores a dismissal of clients | As strict. Its hosts have no clients unless a test gives them some, so the older tests see repairs only at their fastest pace |
+| A swamped path (new) | Prompt refusals are not counted as failures | It bounds them instead. The wait of the writes that are taken is an expected failure (B2821) |
+| Places for connections, ranges, the trunks' clocks, the door and long writes | They follow new arguments and names | As strict or stricter. Not listed |
