@@ -57,7 +57,8 @@ On 300 hosts, machines with stolen time set the p99 and kept their tenants. The 
 
 The constants are not fitted to real machines, whose waits nobody has recorded. In the simulator, a host with half its time stolen in bursts of 20 ms sheds its tenants within 20 s beside neighbours that lose 5%, and not beside ones that lose half too.
 
-With a real quota of a third and 133 tenants, all had gone after 6.3 s, with no error. That is about what the quartile took. With a quota on all three hosts there was no fence.
+With a real quota of a third and 133 tenants, all had gone after 6.3 s, with no error. That is about what the quartile took. Behind a balancer that follows `/health`, clients that resume like ioredis had their usual median again after 11 s. Clients of an unknown library that never paused took over 23 s.
+With a quota on all three hosts there was no fence.
 
 ## What is left
 

@@ -24,3 +24,8 @@ The second change alone ended no generation for the disk. But 321 writes still g
 ## Test
 
 `writes_are_admitted_only_as_far_as_the_disk_may_fall_behind` and `only_its_backlog_excuses_a_disk`.
+
+## What is left
+
+The same load now had 244 writes acknowledged, and ended no generation. But 173 got `UNKNOWN`, and the tenant was still handed over three times for a slow disk: an owner syncs a commit whole, and its mirrors in pieces.
+[A patch](../room-for-each-copy.patch) takes the time that a commit's own bytes need off that sync. It has not run on a fleet.
