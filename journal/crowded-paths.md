@@ -18,10 +18,32 @@ The simulator has one cell with 120 tenants, and 1,200 writes a second on each h
 
 Writes were calm again 5 s after the path was mended. Silences of 0.6, 1.4 and 3.3 s in turn cost 24 dials before, and none with placement's patience.
 
+## A window for each link
+
+The convoy let a second of load in, which such a path needs ten for. So each link now keeps its unanswered commits to what it carries in 1.25 s, once a `Show` has found the path slow. Other writes wait unapplied, and are refused once they could not be answered in time.
+With that alone the table's last row fenced nobody, but the longest write still took 11.8 s. Two more causes were found:
+
+- Writes that wait for their tenant's last commit were not counted, so the same room was given out at every tick. They are counted now.
+- [Heads filled the link](bugs/B3540-heads-filled-a-slow-link.md).
+
+The longest write then took 3.9 s at 60 KB/s and at 5% loss, 6.9 s with a round trip of 1.4 s, and 9.3 s at 15% loss.
+
+These are real processes on real TCP, with [the trunks' rig](crowded-trunks-rig.patch). Three hosts have 500 writes a second each, and as many reads, from clients that do not await their replies. The path is bad for 12 s of 20.
+Each cell is one run on a busy machine. The first build is a release one, and the others are debug builds.
+
+| The path | Before: fences, `FENCED`, `UNKNOWN` | With the window | With all three |
+|---|---|---|---|
+| 60 KB/s | 0, 3,365, 4,734 | 0, 713, 6,377; and 14, 1,330, 5,197 | 0, 0, 5,384 |
+| 200 KB/s | Not run | Not run | 0, 0, 2,750 |
+| 30% loss | 80, 2,076, 4,760 | 5, 838, 7,108; and 0, 2,342, 6,016 | 0, 1,054, 5,546 |
+| 15% loss | Not run | 0, 0, 0 | Not run |
+
+No request failed later than 2 s after the path was mended.
+
 ## What is left
 
-- **Writes that have been taken can wait for 10 s,** and a Redis client gets `UNKNOWN` after 4. A second of load is let in before a convoy shows, and the path may need ten for it. A window of bytes for each link would bound that.
-- **The last row still fences.** It was not traced. Such a path is probably silent for seconds from its start, which is how a partition looks.
+- **Redis clients that do not await their replies still get `UNKNOWN` on such a path** ([B3541](bugs/B3541-a-narrow-path-leaves-pipelined-writes-in-doubt.md)), as often as before.
+- A path that is merely long, with a round trip of 1.4 s, now has most of its writes refused.
 - **Uploads are in no convoy** (B3410). Each piece goes to whichever mirror has room first, so two equal mirrors take turns, and both fall behind. The writer should wait for a mirror that has no gap. That is not built.
 - The slower of two mirrors may be compared afresh if its own line is over 15 s long.
 
@@ -31,6 +53,7 @@ Writes were calm again 5 s after the path was mended. Silences of 0.6, 1.4 and 3
 |---|---|
 | A longer limit than 5 s | Not built. It would slow every dead host's case, and bound no queue |
 | **Count the 5 s from the convoy's last move** | Kept. A dead holder moves nothing, so its case is as quick as before |
+| **A window of bytes for each link** | Kept. It holds writes back, and refuses them only once late answers have kept coming for 0.25 s |
 | Refuse writes at once when the line is long | Not built. A stall of half a second looks the same, and today costs only a wait |
 | Take one overdue heartbeat among commits for a crowded way back | It passed. But any pause makes one, so a noisy machine would never give a hung commit up |
 | Take three in a row | It passed on one schedule, and fenced every tenant on the next |

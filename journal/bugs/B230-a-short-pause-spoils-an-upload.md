@@ -34,3 +34,8 @@ Less than 768 KiB can lie between a relay's front end and the owner's. So while 
 
 The model that tested the fixes froze such a relay with its clock, before any release. That relay did not know of its pause, since only a new tunnel tells it the time. It passed on the rest of an abandoned upload,
 which replaced a newer one. To try again, the owner must tell the relay of each absence, and hear that it has been understood.
+
+## A fix that has not been tried
+
+The owner can time an absence by its own clock, which covers a frozen relay too. It could excuse one of under 4 s while a body is still coming, as a host does its own pauses.
+That widens a guard from 2.5 s, and the first case of this bug's own test would have to change. So it needs a tester who has time to break it.

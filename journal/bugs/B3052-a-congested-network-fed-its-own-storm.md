@@ -35,6 +35,17 @@ Both are in `checks/sim/tests/stock.rs`.
 
 An owner that is replaced while the ledger still hears it is noticed up to 300 ms later.
 
+## A second fix
+
+On 300 hosts the fleet still collapsed, since nothing but lost packets slowed its trunks. [A relay now gathers requests](../crowded-trunks.md) while its path has a queue.
+It keeps a crowded trunk through 13 s of silence, and refuses a write that has waited for a tunnel until no answer could come in time.
+
+| Test | Before | Now |
+|---|---|---|
+| `a_streams_requests_share_messages_only_while_their_way_has_a_queue`: messages for 400 writes | About 400 with no queue | 10 with one |
+| `only_a_crowded_trunk_outlasts_a_long_silence` | A new trunk | The same trunk |
+| `a_queue_of_seconds_on_the_way_to_an_owner_leaves_no_write_in_doubt`: `UNKNOWN`, of 200 writes at a round trip of 1.8 s | 134 | 0 |
+
 ## What is left
 
-A trunk that is silent for 4 s is still dialled again, and each of its clients logs in again. A write that has been sent, and gets no answer in time, is still `UNKNOWN`. Neither fix was tried on a saturated fleet.
+With a round trip of 1.5 s or more, most of a trunk's writes get `TRYAGAIN`, since its probes no longer come in time. A write that has been sent into a stall of 4 s is still `UNKNOWN`.

@@ -6,7 +6,7 @@ A model, testing the archive. No release had it.
 
 ## How it showed
 
-**It is open.** A tenant used all the connections of its limit, and the host that relayed them hung. Writes got `UNKNOWN` and then `TRYAGAIN` for 60 s, though the owner was well. With one connection to spare it is a pause of 0.5 s. Every answer was true.
+A tenant used all the connections of its limit, and the host that relayed them hung. Writes got `UNKNOWN` and then `TRYAGAIN` for 60 s, though the owner was well. With one connection to spare it is a pause of 0.5 s. Every answer was true.
 
 ## Cause
 
@@ -14,8 +14,12 @@ The new login takes a place before it can say which spur it replaces. The old sp
 
 ## Fix
 
-None has been tried. A login could name its process, and take over the places of that process's last spur. That is a new message.
+Once it has had a spur, the process puts its id ahead of its secret, which every relay passes on unread. If that process has a spur at the owner, the login may pass the limit by up to four. The new spur then frees the old one's place, and each client's new tunnel ends its old one.
 
 ## Test
 
-`pytest tests/clients -k B3122`, which is expected to fail.
+`pytest tests/clients -k B3122`.
+
+## Cost
+
+A tenant that has a spur can hold four connections more than its limit. A spur that has been replaced no longer counts, and can run no request.

@@ -6,7 +6,7 @@ A model, testing [B3400](B3400-a-long-write-on-a-slow-path-ran-again.md)'s fix, 
 
 ## How it showed
 
-**It is open.** Each writer sent one `RPUSH` with default redis-py. The manual said that 30 Mbit/s was enough.
+Each writer sent one `RPUSH` with default redis-py. The manual said that 30 Mbit/s was enough.
 
 | Writers | Passed before that fix | Since |
 |---|---|---|
@@ -24,9 +24,15 @@ The batch is sent with its time nearly spent, while its tail is still on the way
 
 ## Fix
 
-None has been tried. The finder suggested only that the manual say 40 Mbit/s for each such request, which it now does. A batch whose time is too nearly spent could be refused with `TRYAGAIN` before its end is sent, but the write would still fail.
+The 10 MiB were 4 in the client's socket and 6 in ours. `keelbox connect` now keeps its own to 256 KiB, so only the stall of the last 4.25 MiB counts. B3400's rule is the same.
+
+A batch whose end has not been handed to the tunnel is in no doubt when its owner is given up. It gets `TRYAGAIN`, at a relay too.
 
 ## Test
 
-`pytest tests/clients -k B3411`, which is expected to fail. It shows the needless `UNKNOWN`, at 16 Mbit/s, and not the least rate that passes.
-On a starved machine, three writes in five passed at 32 Mbit/s, and two in twenty got `TRYAGAIN` at 16. So it makes up to three.
+`connects_small_sockets_leave_a_long_write_time_on_a_way_of_16_mbit`, in `crates/resp/src/conversation/tests/lag.rs`, and `pytest tests/clients -k B3411`.
+
+## What is left
+
+By arithmetic such a request still needs about 15 Mbit/s through `keelbox connect`, and 30 from a host that relays it. A host's sockets cannot be made so small, since its clients may be far away.
+One whose end arrives just as its time runs out still gets `UNKNOWN`.

@@ -44,3 +44,18 @@ def test_a_long_write_through_connect_does_not_take_its_owner_for_lost(labs: Lab
         ):
             reply = client("RPUSH", key, *[bytes(100_000)] * 250)
         assert reply == 250 or str(reply).startswith("TRYAGAIN"), f"the write got {reply}"
+
+
+@pytest.mark.bug("B3411")
+def test_a_long_write_whose_end_never_leaves_connect_is_in_no_doubt(labs: Labs) -> None:
+    """The way would need 50 s for it."""
+    lab = labs.start(hosts=1)
+    [tenant] = lab.tenants
+    way = lab.proxy(lab.address(tenant.host), up=100_000)
+    with (
+        connected(lab, tenant, [f"127.0.0.1:{way.address[1]}"], "--indirect") as connect,
+        closing(connect.client()) as client,
+    ):
+        reply = client("RPUSH", "list", *[bytes(100_000)] * 50)
+    assert str(reply).startswith("TRYAGAIN"), f"the write got {reply}"
+    assert lab.insist(tenant, "EXISTS", "list") == 0

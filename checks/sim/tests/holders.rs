@@ -252,11 +252,11 @@ fn a_lossy_path_between_hosts_fences_nobody() {
     Cell::busy(4).crowd(Conditions { delay: 50, loss: 0.05, ..NEAR }, 12_000);
 }
 
-/// B3331. Answers wait behind the commits that come the other way.
+/// B3331 and B3540. Answers wait behind the commits that come the other way. No write outlasts a stock client's time-out.
 #[test]
 fn a_path_that_carries_a_tenth_of_the_load_fences_nobody() {
     let spell = Cell::busy(5).crowd(Conditions { bytes_per_second: Some(60_000), ..NEAR }, 12_000);
-    assert!(spell.failed().0 > 0, "{spell}");
+    assert!(spell.failed().0 > 0 && spell.wait(1.0) < 5000, "{spell}");
 }
 
 /// B3331.
