@@ -44,7 +44,7 @@ No request failed later than 2 s after the path was mended.
 
 - **Redis clients that do not await their replies still get `UNKNOWN` on such a path** ([B3541](bugs/B3541-a-narrow-path-leaves-pipelined-writes-in-doubt.md)), as often as before.
 - A path that is merely long, with a round trip of 1.4 s, now has most of its writes refused.
-- **Uploads are in no convoy** (B3410). Each piece goes to whichever mirror has room first, so two equal mirrors take turns, and both fall behind. The writer should wait for a mirror that has no gap. That is not built.
+- Uploads were in no convoy, until [B3410](bugs/B3410-a-long-upload-outruns-both-mirrors.md)'s fix.
 - The slower of two mirrors may be compared afresh if its own line is over 15 s long.
 
 ## The options

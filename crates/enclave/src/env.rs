@@ -141,9 +141,9 @@ impl Env {
         self.pulse.get_or_init(|| Pulse::start(self.ledger.thaw().clone()))
     }
 
-    /// The commits that have been released since the last call.
+    /// What clients have waited for since the last call.
     pub fn take_waits(&self) -> Waits {
-        self.metrics.take_waits()
+        self.metrics.take_waits(self.shares.take_waits())
     }
 
     /// What is wrong with this host as a whole.

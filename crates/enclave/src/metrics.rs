@@ -35,11 +35,22 @@ pub(crate) enum Wait {
 /// A longer wait counts as this in [`Waits`], so that one stalled tenant says little of the others.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
-/// Commits that have been released, and the sum of their waits since their first writes.
+/// What clients have waited for: commits that have been released, from their first writes, and turns on a thread.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Waits {
     pub commits: u64,
     pub total: Duration,
+    pub turns: u64,
+    pub queued: Duration,
+}
+
+impl std::ops::AddAssign for Waits {
+    fn add_assign(&mut self, Self { commits, total, turns, queued }: Self) {
+        self.commits += commits;
+        self.total += total;
+        self.turns += turns;
+        self.queued += queued;
+    }
 }
 
 pub(crate) struct Metrics {
@@ -120,9 +131,9 @@ impl Metrics {
         );
     }
 
-    pub fn take_waits(&self) -> Waits {
+    pub fn take_waits(&self, (turns, queued): (u64, Duration)) -> Waits {
         let total = Duration::from_micros(self.waited_micros.swap(0, Relaxed));
-        Waits { commits: self.released.swap(0, Relaxed), total }
+        Waits { commits: self.released.swap(0, Relaxed), total, turns, queued }
     }
 
     pub fn waited(&self, wait: Wait, took: Duration) {

@@ -152,7 +152,7 @@ impl Task {
     }
 
     fn tick(&mut self) {
-        self.tell(Event::Released(self.placer.env.take_waits()));
+        self.tell(Event::Waited(self.placer.env.take_waits()));
         let env = &self.placer.env;
         self.tell(Event::Tick(Sample {
             answered: (0..env.ledger.groups()).map(|group| env.ledger.last_heard(group)).collect(),

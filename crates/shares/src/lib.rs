@@ -141,6 +141,11 @@ impl Shares {
         share
     }
 
+    /// The turns that tenants' tasks have had since the last call, and the sum of their waits for a thread.
+    pub fn take_waits(&self) -> (u64, std::time::Duration) {
+        self.0.host.processor.take_waits()
+    }
+
     /// The memory charged to all tenants, and to strangers.
     pub fn held_bytes(&self) -> (usize, usize) {
         (self.0.host.pool.used_bytes(), self.0.strangers.held_bytes())

@@ -25,8 +25,8 @@ pub(crate) enum Event {
     Tick(Sample),
     /// How a tenant stands now, with its ledger group. `None` if this host no longer keeps it.
     Changed(Tenant, Option<(Standing, usize)>),
-    /// The commits that have been released since the last such event.
-    Released(Waits),
+    /// What clients have waited for since the last such event.
+    Waited(Waits),
     DiskFault(TenantName),
     /// The tenant's copy here has been written to, or a client is waiting for its owner.
     Wanted(TenantName),

@@ -129,7 +129,7 @@ impl Planner {
         match event {
             Event::Vitals(vitals) => view.health.vitals = vitals,
             Event::Tick(sample) => self.tick(sample),
-            Event::Released(waits) => self.budget.note(waits, now),
+            Event::Waited(waits) => self.budget.note(waits, now),
             Event::Changed(tenant, standing) => {
                 if standing.as_ref().is_some_and(|(it, _)| view.is_loss(&tenant, it.head.descriptor())) {
                     view.health.note_loss(now);

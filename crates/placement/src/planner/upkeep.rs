@@ -50,7 +50,10 @@ impl Planner {
         let mut round =
             Round { amendments: AMENDMENTS_PER_ROUND, may_join: owned.count(is_joining) < JOINING_AT_ONCE };
         let mut cohorts = Vec::from_iter(owned.iter().map(|(it, _)| (it.clone(), remedies(view, it))));
-        cohorts.sort_by_key(|(owned, _)| (owned.progress.writable, owned.progress.whole.len()));
+        cohorts.sort_by_key(|(owned, remedies)| {
+            let stays = !matches!(remedies.steps.first(), Some(Remedy::GoHome(home)) if owned.lineup.is_held_by(home));
+            (owned.progress.writable, stays, owned.progress.whole.len())
+        });
         for (owned, remedies) in cohorts {
             owned.lineup.placement.home.iter().for_each(|home| self.ask_status(home));
             self.view.tenants.owned.judge(&owned, &remedies, self.view.now);
@@ -125,7 +128,7 @@ impl Planner {
                     Fit::Later => Some(Fit::Later),
                     fit => {
                         let is_retry = self.setbacks.last(&(home.clone(), Some(name.clone()))).is_some();
-                        let work = if lineup.is_held_by(home) { Work::Relieves } else { Work::Adds };
+                        let work = if lineup.is_held_by(home) { Work::Returns } else { Work::Adds };
                         self.take_turn(work, std::slice::from_ref(home), is_retry)?
                             .then_some(fit)
                             .or(Some(Fit::Later))

@@ -131,6 +131,8 @@ struct State {
     idle: Vec<Waker>,
     /// One has been woken, and none has looked at the queue since its rest. It will wake the next if it leaves any task.
     is_one_coming: bool,
+    /// See [`Processor::take_waits`].
+    waits: (u64, Duration),
 }
 
 impl State {
@@ -143,7 +145,12 @@ impl State {
 impl Processor {
     /// Starts the runners on the current runtime.
     pub fn start(workers: usize) -> Self {
-        let state = State { ready: Some(Queue::new(Instant::now())), idle: Vec::new(), is_one_coming: false };
+        let state = State {
+            ready: Some(Queue::new(Instant::now())),
+            idle: Vec::new(),
+            is_one_coming: false,
+            waits: Default::default(),
+        };
         let processor = Self(Arc::new(QueueLock::new(state)));
         let runners = (workers - 1).max(1);
         for _ in 0..runners {
@@ -152,6 +159,11 @@ impl Processor {
             tokio::spawn(in_crew(runner.run()));
         }
         processor
+    }
+
+    /// The turns since the last call, and the sum of their waits in the queue.
+    pub fn take_waits(&self) -> (u64, Duration) {
+        mem::take(&mut self.0.lock().waits)
     }
 
     /// Returns the runner to wake.
@@ -235,7 +247,9 @@ impl Runner {
     fn poll_next(&mut self, context: &Context) -> Poll<Option<Turn<Arc<Task>>>> {
         let (last, now) = (self.last.take(), Instant::now());
         let mut state = self.processor.0.lock();
-        let State { ready: Some(ready), idle, is_one_coming } = &mut *state else { return Poll::Pending };
+        let State { ready: Some(ready), idle, is_one_coming, waits } = &mut *state else {
+            return Poll::Pending;
+        };
         if let Some((payer, took, weight, terms)) = &last {
             ready.note_ran(payer, *took, *weight, *terms, now);
         }
@@ -252,7 +266,9 @@ impl Runner {
             self.busy = Duration::ZERO;
             return Poll::Ready(None);
         }
-        let (next, called) = (ready.pop(now), state.call_runner());
+        let next = ready.pop(now);
+        next.iter().for_each(|turn| *waits = (waits.0 + 1, waits.1 + (now - turn.woken)));
+        let called = state.call_runner();
         drop(state);
         called.into_iter().for_each(Waker::wake);
         Poll::Ready(next)
@@ -520,6 +536,16 @@ mod tests {
             task.await.unwrap().unwrap();
         }
         assert_eq!(*order.lock(), "aaaabbbbaabb");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_turns_wait_in_the_queue_is_counted_once() {
+        let shares = shares();
+        let tasks = [(); 2].map(|()| shares.of("tenant").run(async {}));
+        tokio::time::advance(Duration::from_millis(7)).await;
+        futures::future::join_all(tasks).await;
+        assert_eq!(shares.take_waits(), (2, Duration::from_millis(14)));
+        assert_eq!(shares.take_waits(), (0, Duration::ZERO));
     }
 
     #[tokio::test]

@@ -313,9 +313,13 @@ impl Model {
             Some(Event::Heard(port.clone(), heartbeat, Some(strain)))
         });
         let commits = process.planner.view().tenants.owned.len() as u32;
-        let waits = self.wait.map(|wait| Waits { commits: commits.into(), total: wait * commits });
+        let waits = self.wait.map(|wait| Waits {
+            commits: commits.into(),
+            total: wait * commits,
+            ..Waits::default()
+        });
         let own = [
-            Event::Released(waits.unwrap_or_default()),
+            Event::Waited(waits.unwrap_or_default()),
             Event::Vitals(process.vitals),
             Event::Tick(Sample { answered: vec![self.leader_heard], ..Sample::default() }),
         ];

@@ -46,7 +46,7 @@ fn a_zone_that_is_away_at_the_peak_costs_little_more_than_its_tenants_return() {
         bring_it_back(&mut model);
         let (most, copies) = (before.max(run(&mut model, 90)), model.copied_bytes / TENANT_BYTES);
         assert!(
-            most <= 20 * 4 && copies_each.contains(&(copies / 20)),
+            most <= 20 * 8 && copies_each.contains(&(copies / 20)),
             "{most} fences a second, {copies} copies"
         );
         assert_eq!(model.fences as u64, 10 * 133 + 2 * copies);
