@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, iter, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use keelbox_enclave::{Enclave, Limits, Space::Records};
+use keelbox_enclave::{Enclave, Error, Limits, Space::Records};
 use keelbox_machine::planted;
 use keelbox_sim::{
     Fleet, Shape,
@@ -35,6 +35,8 @@ fn narrow(mbit: f64) -> Conditions {
 struct Tally {
     waits: Vec<Millis>,
     failed: usize,
+    /// Those of them that were turned away for a swamped path, with no wait.
+    refused: usize,
     open: usize,
 }
 
@@ -237,6 +239,9 @@ async fn load(
                 let tally = &mut *tally.lock();
                 tally.open -= 1;
                 tally.failed += usize::from(done.is_err());
+                let is_refusal =
+                    matches!(&done, Err(Error::TryAgain(why)) if why.contains("path to the ledger"));
+                tally.refused += usize::from(is_refusal && began.elapsed() < Duration::from_millis(100));
                 tally.waits.extend((is_write && done.is_ok()).then(|| began.elapsed().as_millis() as Millis));
             });
         }
@@ -397,6 +402,39 @@ fn no_generation_ends_for_waiting_while_links_that_are_backed_up_deliver() {
     let spell = stage.run(narrow(0.25), 4000);
     stage.end();
     assert!(spell.wait(0.97) > 900, "many have waited for longer than a stall: {spell}");
+}
+
+/// What is sent before the first late answer takes longer than a stall to drain. Returns the spell in which it does, and the next.
+fn jam() -> (Spell, Spell) {
+    let mut stage = Stage::set(16);
+    let leader = stage.fleet.leader();
+    let spells = (stage.run(narrow(0.04), 3000), stage.run(narrow(0.04), 17_000));
+    assert_eq!(stage.fleet.leader(), leader);
+    stage.run(CLEAN, 1000);
+    for tally in &stage.spells {
+        let tally = &mut *tally.lock();
+        tally.failed -= tally.refused;
+    }
+    stage.end();
+    spells
+}
+
+/// B2821. A front end tells a write that has waited for 4 s that its fate is unknown.
+#[test]
+fn a_jammed_path_fences_nobody_and_refuses_at_once_the_writes_that_would_wait_too_long() {
+    let (first, later) = jam();
+    assert!(first.wait(1.0) > 5000 && first.backlog < 128 << 10, "{first}");
+    let taken = later.tally.lock().waits.len();
+    let refused = later.tally.lock().refused;
+    assert!(later.wait(0.99) < 4000 && taken > 1000 && refused > 1000, "{taken} to {refused}: {later}");
+}
+
+/// B2821 is open for these.
+#[test]
+#[should_panic(expected = "were taken before the jam showed")]
+fn no_write_waits_too_long_as_a_jam_begins() {
+    let (first, _) = jam();
+    assert!(first.wait(1.0) < 4000, "some were taken before the jam showed: {first}");
 }
 
 #[test]

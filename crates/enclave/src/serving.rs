@@ -135,11 +135,18 @@ impl Serving {
     pub fn obstacle(&self) -> Option<&'static str> {
         let overloaded = "overloaded: writes are arriving faster than the disk takes them";
         self.obstacle_outside()
+            .or(self.swamp())
             .or(self.shipper.has_far_to_go().then_some(NO_WHOLE_MIRROR))
             .or(self.overloaded.load(Relaxed).then_some(overloaded))
             .or(self.is_path_crowded.load(Relaxed).then_some(CROWDED))
             .or(self.is_ending.load(Relaxed).then_some("booting: starting the next generation"))
             .or(self.deletion())
+    }
+
+    /// No write waits for this to pass, since it would then have too little of its client's patience left for the ledger.
+    pub fn swamp(&self) -> Option<&'static str> {
+        let why = "overloaded: writes are arriving faster than the path to the ledger takes them";
+        self.env.ledger.is_swamped(self.group).then_some(why)
     }
 
     pub fn deletion(&self) -> Option<&'static str> {

@@ -369,6 +369,11 @@ impl Client {
         *self.0.groups[group].shared.behind_until.lock() > Some(Instant::now())
     }
 
+    /// Whether the path to `group` is so jammed that a write which is taken now would be answered after its client has given up.
+    pub fn is_swamped(&self, group: usize) -> bool {
+        self.0.groups[group].shared.swamped.is_up()
+    }
+
     /// When most witnesses of `group` were last answering. Plain reads and writes need them, and no leader.
     pub fn last_witnessed(&self, group: usize) -> Option<Instant> {
         *self.0.groups[group].shared.last_witnessed.lock()

@@ -35,8 +35,11 @@ const KEEPALIVE: Duration = Duration::from_secs(1);
 const WATCHED_KEEPALIVE: Duration = Duration::from_secs(5);
 /// Ticks without an answer after which a link is dialled afresh.
 const TICKS_TO_HANG_UP: u32 = 30;
-/// Witnesses may be late because the path is full, so the leader is at first sent no more than TCP would send at once.
-const FIRST_ANCHORS: usize = 64;
+/// The least and the first window for anchors. Witnesses may be late because the path is full, so the leader is at first sent
+/// no more than TCP would send at once.
+const ANCHORS_WINDOW: (usize, usize) = (16, 64);
+/// The same for other calls. One page of heads can make a round trip slow, and all the boots whose turn it is must fit beside it.
+const GENERAL_WINDOW: (usize, usize) = (128, MAX_SENT_OPS);
 /// Ticks without a call after which a group that names this host in no tenant is no longer attended.
 pub(crate) const TICKS_TO_LEAVE: u32 = 50;
 /// A round trip's batches must fit the window with room to spare, or they would leave in bursts.
@@ -54,11 +57,22 @@ pub(crate) struct Shared {
     pub last_vouched: Mutex<Option<Instant>>,
     /// Until when the leader counts as behind with this client's calls, other than a pipe's.
     pub behind_until: Mutex<Option<Instant>>,
-    /// Until when the path counts as jammed, by a pipe's word.
-    pub jammed_until: Mutex<Option<Instant>>,
+    pub jammed: Flag,
+    /// It is so jammed that an anchor would be answered too late.
+    pub swamped: Flag,
     pub round_trip: Mutex<RoundTrip>,
     pub relinked: tokio::sync::watch::Sender<()>,
     pub milestones: Mutex<crate::milestones::Milestones>,
+}
+
+/// What any of a client's pipes says of a group. It is up while a clone of it lives.
+#[derive(Clone, Default)]
+pub(crate) struct Flag(Arc<()>);
+
+impl Flag {
+    pub fn is_up(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
 }
 
 pub(crate) enum Action {
@@ -110,8 +124,8 @@ pub(crate) struct Exchange {
 impl Exchange {
     pub fn new(members: usize, group: usize, is_present: bool, shared: Arc<Shared>, now: Instant) -> Self {
         Self {
-            anchors: Outbox::new(if members > 1 { FIRST_ANCHORS } else { MAX_SENT_OPS }),
-            general: Outbox::new(MAX_SENT_OPS),
+            anchors: Outbox::new(if members > 1 { ANCHORS_WINDOW } else { GENERAL_WINDOW }),
+            general: Outbox::new(GENERAL_WINDOW),
             shared,
             is_present,
             members: (0..members).map(|_| Member::default()).collect(),
@@ -257,7 +271,7 @@ impl Exchange {
             // The next batches take that long to show it again.
             *self.shared.behind_until.lock() = Some(now + 2 * self.slow_from());
         }
-        self.is_jammed = *self.shared.jammed_until.lock() > Some(now);
+        self.is_jammed = self.shared.jammed.is_up();
         let (late, patience) =
             (self.round_trip.timeout(), TICKS_TO_HANG_UP * if self.is_jammed { JAMMED_PATIENCE } else { 1 });
         for (number, member) in self.members.iter_mut().enumerate() {

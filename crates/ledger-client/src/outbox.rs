@@ -21,7 +21,6 @@ use crate::{
 
 /// The most operations under way, which bounds what one link costs the leader.
 pub(crate) const MAX_SENT_OPS: usize = 64 * MAX_BATCH_OPS;
-const LEAST_WINDOW: usize = 16;
 
 /// Takes a pipe's answers from one reply, each with its call's number and operation, and that reply's time.
 pub(crate) type Mailbox = mpsc::UnboundedSender<Mail>;
@@ -89,14 +88,15 @@ pub(crate) struct Outbox {
     sent: VecDeque<Sent>,
     sent_ops: usize,
     window: usize,
-    /// What the window is after a rest.
+    /// The least that the window is, and what it is after a rest.
+    least_window: usize,
     first_window: usize,
 }
 
 impl Outbox {
-    pub fn new(first_window: usize) -> Self {
+    pub fn new((least_window, first_window): (usize, usize)) -> Self {
         let (queued, sent, sent_ops) = Default::default();
-        Self { queued, sent, sent_ops, window: first_window, first_window }
+        Self { queued, sent, sent_ops, window: first_window, least_window, first_window }
     }
 
     pub fn tick(&mut self) {
@@ -164,7 +164,7 @@ impl Outbox {
             true => self.window.min(self.sent_ops).saturating_sub(calls.len().div_ceil(2)),
             false => self.window + calls.len(),
         };
-        self.window = window.clamp(LEAST_WINDOW, MAX_SENT_OPS);
+        self.window = window.clamp(self.least_window, MAX_SENT_OPS);
         self.sent_ops -= calls.len();
         deliver(calls.into_iter().zip(answers), time);
         Some(at)
@@ -199,6 +199,8 @@ mod tests {
     use super::*;
     use crate::{budget::SLOW, protocol::Read};
 
+    const LEAST_WINDOW: usize = 16;
+
     fn call(outbox: &mut Outbox, count: usize) -> Vec<oneshot::Receiver<Answer>> {
         let one = |_| {
             let (answer, answered) = oneshot::channel();
@@ -218,7 +220,7 @@ mod tests {
 
     #[test]
     fn the_window_halves_in_a_slow_round_trip_and_doubles_in_any_other() {
-        let mut outbox = Outbox::new(MAX_SENT_OPS);
+        let mut outbox = Outbox::new((LEAST_WINDOW, MAX_SENT_OPS));
         let _callers = call(&mut outbox, 10_000);
         let sizes = [SLOW, SLOW, SLOW, SLOW / 2, SLOW / 2, SLOW].map(|it| round_trip(&mut outbox, it));
         assert_eq!(sizes, [1024, 512, 256, 128, 256, 512]);
@@ -227,7 +229,7 @@ mod tests {
     /// B3046.
     #[test]
     fn on_a_slow_path_calls_whose_callers_leave_are_never_sent() {
-        let mut outbox = Outbox::new(MAX_SENT_OPS);
+        let mut outbox = Outbox::new((LEAST_WINDOW, MAX_SENT_OPS));
         let _first = call(&mut outbox, 1);
         round_trip(&mut outbox, SLOW);
         let callers = call(&mut outbox, 1000);

@@ -44,6 +44,14 @@ impl<Call: Copy> WitnessLinks<Call> {
 
     pub fn review(&mut self, now: Instant) {
         self.witnesses.review(now);
+        if self.witnesses.are_jammed() {
+            for (member, carrier) in self.carriers.iter_mut().enumerate() {
+                if carrier.shed_spares() {
+                    self.witnesses.write_off(member, now);
+                }
+            }
+            return;
+        }
         let may_widen = self.witnesses.may_widen(now);
         self.carriers.iter_mut().for_each(|carrier| carrier.review(may_widen, now));
     }

@@ -415,8 +415,8 @@ impl Generation {
             };
             self.serving.fail(Error::try_again(why));
         }
-        // A boot would only add to what a narrow path has to carry.
-        if is_ledger_late && !io.ledger.is_backed_up(self.group()) {
+        // A boot would only add to what a narrow path has to carry, and what has waited is answered soon after it widens.
+        if is_ledger_late && io.ledger.last_backed_up(self.group()).is_none_or(|at| is_late(at.into_std())) {
             self.serving.fail(ledger_out_of_reach());
             return Watch::End;
         }

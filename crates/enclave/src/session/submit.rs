@@ -279,6 +279,9 @@ impl Session {
                         if serving.obstacle().is_none() {
                             break;
                         }
+                        if let Some(why) = serving.swamp() {
+                            return Err(Error::try_again(why));
+                        }
                         // Other writes that get through start the tenant's hold afresh.
                         if serving.replies.note_held().elapsed() > serving.env.limits.hold_wait
                             || why == CROWDED && is_too_late()

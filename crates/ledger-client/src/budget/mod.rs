@@ -58,7 +58,7 @@ pub(crate) struct Sent {
     pub at: Instant,
     bytes: usize,
     /// Its own, and those that were unanswered ahead of it.
-    load: usize,
+    pub load: usize,
 }
 
 /// Answers in a row that have each had a queue.

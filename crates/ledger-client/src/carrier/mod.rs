@@ -51,6 +51,10 @@ pub(crate) trait Carrier: Send {
     /// The path has been flooded and has drained, so TCP has probably cut its window.
     fn note_flood(&mut self, now: Instant);
 
+    /// To be called in place of a review while the path is jammed, when any other link than one would only add to its load.
+    /// True if that has dropped any question.
+    fn shed_spares(&mut self) -> bool;
+
     /// Drops all that is under way, and dials again. The next event is `Opened`.
     fn redial(&mut self);
 

@@ -268,6 +268,11 @@ impl Carrier for Streams {
         self.add_links(2);
     }
 
+    fn shed_spares(&mut self) -> bool {
+        self.set_spreading(false);
+        self.links.split_off(1).iter().flat_map(|link| &link.unanswered).any(|it| it.id != OWN_PROBE)
+    }
+
     fn redial(&mut self) {
         self.links[0].link.redial();
         self.close_around(0);

@@ -75,6 +75,10 @@ impl Carrier for Unruly {
         self.carrier.note_flood(now);
     }
 
+    fn shed_spares(&mut self) -> bool {
+        self.carrier.shed_spares()
+    }
+
     fn redial(&mut self) {
         self.carrier.redial();
     }

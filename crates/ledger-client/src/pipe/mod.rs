@@ -5,6 +5,7 @@
 //!
 //! While the links are full, calls wait here, and each tenant's newest then goes for all of them.
 
+mod jams;
 mod leaderless;
 mod riding;
 
@@ -27,6 +28,7 @@ pub use self::riding::Rider;
 use crate::{
     Claim, Client, LedgerTime, Load, Reading, Verdict,
     claims::Draft,
+    exchange::Flag,
     group::Request,
     holds::Holds,
     open_calls::{CallId, Kind, Open, OpenCalls},
@@ -91,6 +93,9 @@ struct Route {
     words_due: Vec<TenantId>,
     /// No question has come for a whole review, so they go alone.
     are_words_overdue: bool,
+    backed_up: Option<Instant>,
+    /// Those of its group that it keeps up.
+    flags: [Option<Flag>; 2],
 }
 
 impl Route {
@@ -186,9 +191,9 @@ impl<Tag> Pipe<Tag> {
         links.map(|links| links.witnesses.gap(Instant::now())).max().unwrap_or_default()
     }
 
-    /// Whether the group's witnesses are answering, on links so narrow that operations wait their turn.
-    pub fn is_backed_up(&self, group: usize) -> bool {
-        self.routes[group].links.as_ref().is_some_and(|links| links.witnesses.are_backed_up())
+    /// When the group's witnesses were last answering on links so narrow that operations waited their turn.
+    pub fn last_backed_up(&self, group: usize) -> Option<Instant> {
+        self.routes[group].backed_up
     }
 
     /// Sends what has been queued, in one message for each replica. False if nothing was.
@@ -353,15 +358,11 @@ impl<Tag> Pipe<Tag> {
             links.take_if(|it| it.witnesses.is_idle() && has_nothing && !self.client.attends(group));
             if let Some(links) = links {
                 links.review(now);
-                let shared = &self.client.0.groups[group].shared;
-                if links.witnesses.are_jammed() {
-                    *shared.jammed_until.lock() = Some(now + 2 * HEARTBEAT);
-                    *shared.last_vouched.lock() = Some(now);
-                }
-                if links.witnesses.are_prompt() || links.witnesses.are_jammed() {
-                    *shared.last_witnessed.lock() = Some(now);
+                if links.witnesses.are_prompt() {
+                    *self.client.0.groups[group].shared.last_witnessed.lock() = Some(now);
                 }
             }
+            route.review_jam(&self.open, &self.client.0.groups[group].shared, now);
         }
         // The witnesses can fall silent between a call's flush and its question.
         let silent = self.routes.iter().filter(|route| !route.is_served());

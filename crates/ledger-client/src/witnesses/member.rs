@@ -68,6 +68,8 @@ pub(super) struct Member {
     spared_until: Instant,
     /// The path was [slow](crate::budget::SLOW) over the last question with claims that it answered, or it has answered none since a jam.
     pub is_slow: bool,
+    /// What its slow answers had to wait for, in bytes, and for how long. Each counts for as much as all before it.
+    pace: (usize, Duration),
     /// Its group's path is [jammed](super::jam), so it gets one question at a time.
     pub is_jammed: bool,
     pub budget: Budget,
@@ -91,6 +93,7 @@ impl Member {
             stalled: None,
             spared_until: now,
             is_slow: is_jammed,
+            pace: Default::default(),
             is_jammed,
             budget: Budget::new(now),
             room: None,
@@ -105,6 +108,16 @@ impl Member {
     pub fn has_room(&self, now: Instant) -> bool {
         let is_busy = || self.unanswered.iter().any(|it| it.text.claims.count() > 0);
         self.can_be_asked() && !self.budget.is_full(self.oldest(), now) && !(self.is_jammed && is_busy())
+    }
+
+    /// One that has had no slow answer is judged by what is overdue.
+    pub fn would_answer(&self, bytes: usize, within: Duration, now: Instant) -> bool {
+        let (carried, took) = self.pace;
+        let ahead: usize = self.unanswered.iter().map(|it| it.text.claims.size()).sum();
+        match self.oldest().map_or(Duration::ZERO, |it| now - it.at) {
+            waited if carried == 0 => waited < self.budget.slow_from(),
+            waited => waited < within && took.mul_f64((ahead + bytes) as f64 / carried as f64) < within,
+        }
     }
 
     /// Whether its path has kept neither its last answer nor its next one waiting.
@@ -200,7 +213,11 @@ impl Member {
         // A probe slips through a jam, but says that one is over if nothing else has been asked for a while.
         if text.claims.count() > 0 || self.unanswered.is_empty() && now - self.claimed_at >= WITNESS_KEEPALIVE
         {
-            self.is_slow = (now - sent.at).saturating_sub(answer.held) >= self.budget.slow_from();
+            let delay = (now - sent.at).saturating_sub(answer.held);
+            self.is_slow = delay >= self.budget.slow_from();
+            if self.is_slow {
+                self.pace = (self.pace.0 / 2 + sent.load, self.pace.1 / 2 + delay);
+            }
         }
         self.claimed_at = if text.claims.count() > 0 { now } else { self.claimed_at };
         self.budget.answered(sent, answer.held, answer.gap, now);

@@ -143,8 +143,17 @@ impl<Call: Copy> Witnesses<Call> {
         self.jam.is_on
     }
 
+    /// Whether a majority would answer so many more bytes `within` that time, at the pace of its slow answers.
+    pub fn would_answer(&self, bytes: usize, within: Duration, now: Instant) -> bool {
+        self.are_most(|link| link.would_answer(bytes, within, now))
+    }
+
     fn judge_jam(&mut self, now: Instant) {
         self.jam.judge(self.are_most(|link| link.is_brisk(now)), now);
+        // A jam loses packets because it is sent too many, and more links and repeats would be more.
+        if self.jam.is_on {
+            self.losses = Losses::default();
+        }
         self.links.iter_mut().flatten().for_each(|link| link.is_jammed = self.jam.is_on);
     }
 
@@ -224,7 +233,7 @@ impl<Call: Copy> Witnesses<Call> {
         gaps().filter(suits_most).min().unwrap_or_default()
     }
 
-    /// At level 9 a witness would write each repeat to its disk again. A jam loses packets because it is sent too many.
+    /// At level 9 a witness would write each repeat to its disk again.
     fn loss(&self, now: Instant) -> Loss {
         let loss = self.losses.loss(now);
         if loss > Loss::None && !self.jam.is_on && self.levels.allow(Level::TEN) { loss } else { Loss::None }
@@ -343,8 +352,17 @@ impl<Call: Copy> Witnesses<Call> {
 
     /// `member` will answer nothing that it has been asked so far.
     pub fn closed(&mut self, member: usize, now: Instant) {
-        self.actions.retain(|(to, _)| *to != member);
         self.links[member] = None;
+        self.write_off(member, now);
+    }
+
+    /// The same, though it can still be asked.
+    pub fn write_off(&mut self, member: usize, now: Instant) {
+        self.actions.retain(|(to, _)| *to != member);
+        if let Some(link) = &mut self.links[member] {
+            link.unanswered.drain(..).for_each(|it| link.budget.write_off(it.sent));
+            self.audience.1 += 1;
+        }
         for id in Vec::from_iter(self.ballots.keys().copied()) {
             self.note(member, id, None, now);
         }
