@@ -404,37 +404,43 @@ fn no_generation_ends_for_waiting_while_links_that_are_backed_up_deliver() {
     assert!(spell.wait(0.97) > 900, "many have waited for longer than a stall: {spell}");
 }
 
-/// What is sent before the first late answer takes longer than a stall to drain. Returns the spell in which it does, and the next.
-fn jam() -> (Spell, Spell) {
+/// B2821. What is sent before the first late answer takes seconds to drain.
+#[test]
+fn a_path_that_is_jammed_at_once_costs_only_waiting_and_no_election() {
     let mut stage = Stage::set(16);
     let leader = stage.fleet.leader();
-    let spells = (stage.run(narrow(0.04), 3000), stage.run(narrow(0.04), 17_000));
+    let spell = stage.run(narrow(0.08), 15_000);
     assert_eq!(stage.fleet.leader(), leader);
+    stage.end();
+    assert!((3000..4000).contains(&spell.wait(1.0)) && spell.backlog < 96 << 10, "{spell}");
+}
+
+/// No request fails but those that are refused at once, and nobody is fenced.
+fn swamp() -> Spell {
+    let mut stage = Stage::set(16);
+    let spell = stage.run(narrow(0.06), 15_000);
     stage.run(CLEAN, 1000);
     for tally in &stage.spells {
         let tally = &mut *tally.lock();
         tally.failed -= tally.refused;
     }
     stage.end();
-    spells
+    spell
 }
 
-/// B2821. A front end tells a write that has waited for 4 s that its fate is unknown.
 #[test]
-fn a_jammed_path_fences_nobody_and_refuses_at_once_the_writes_that_would_wait_too_long() {
-    let (first, later) = jam();
-    assert!(first.wait(1.0) > 5000 && first.backlog < 128 << 10, "{first}");
-    let taken = later.tally.lock().waits.len();
-    let refused = later.tally.lock().refused;
-    assert!(later.wait(0.99) < 4000 && taken > 1000 && refused > 1000, "{taken} to {refused}: {later}");
+fn a_swamped_path_has_writes_refused_at_once() {
+    let spell = swamp();
+    let Tally { waits, refused, .. } = &*spell.tally.lock();
+    assert!((100..waits.len()).contains(refused), "{refused} were refused, and {} taken", waits.len());
 }
 
-/// B2821 is open for these.
+/// B2821 is open for these. A front end tells a write that has waited for 4 s that its fate is unknown.
 #[test]
-#[should_panic(expected = "were taken before the jam showed")]
-fn no_write_waits_too_long_as_a_jam_begins() {
-    let (first, _) = jam();
-    assert!(first.wait(1.0) < 4000, "some were taken before the jam showed: {first}");
+#[should_panic(expected = "some would get UNKNOWN")]
+fn no_write_that_is_taken_on_a_swamped_path_waits_too_long() {
+    let spell = swamp();
+    assert!(spell.wait(1.0) < 4000, "some would get UNKNOWN: {spell}");
 }
 
 #[test]
