@@ -18,7 +18,7 @@ use crate::{
     Forbidden, HeardTime, LedgerTime, Thaw, Verdict,
     directory::Directory,
     exchange::TICKS_TO_LEAVE,
-    group::{Group, Request, Surroundings},
+    group::{Group, Request, Surroundings, UNHURRIED_READS},
     hosts::HostList,
     inquiry::Inquirer,
     protocol::{Answer, HEARTBEAT, MAX_PAGE_HEADS, Op, Read, Write},
@@ -171,6 +171,23 @@ impl Client {
         }
         let heads = self.read_short(self.group_of(name), known, |known| Read::ShortHead(name.clone(), known));
         heads.map(|mut heads| heads.pop()).right_future()
+    }
+
+    /// [`head_knowing`](Self::head_knowing) for a reader that nobody waits for. Thousands of those would fill a slow path ahead
+    /// of boots and clients, so they take turns, and fewer go at once if the group [is behind](Self::is_behind).
+    pub fn unhurried_head(&self, name: &TenantName, known: Vec<Record>) -> BoxFuture<'static, Option<Head>> {
+        let group = self.group_of(name);
+        let at_once = if self.is_behind(group) { UNHURRIED_READS.0 } else { UNHURRIED_READS.1 };
+        let (turns, count) = (self.0.groups[group].unhurried.clone(), UNHURRIED_READS.1 / at_once);
+        if let Ok(turn) = turns.clone().try_acquire_many_owned(count) {
+            return self.head_knowing(name, known).inspect(|_| drop(turn)).boxed();
+        }
+        let (client, name) = (self.clone(), name.clone());
+        async move {
+            let _turn = turns.acquire_many_owned(count).await;
+            client.head_knowing(&name, known).await
+        }
+        .boxed()
     }
 
     /// A read stores nothing, so a host that starts need not wait until its disk is marked with the level.

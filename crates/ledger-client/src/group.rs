@@ -23,7 +23,7 @@ use keelbox_machine::Machine;
 use keelbox_seal::Revocation;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{Semaphore, mpsc, oneshot, watch},
     task::coop::unconstrained,
     time::{Instant, Interval, MissedTickBehavior, interval_at, sleep_until},
 };
@@ -38,6 +38,9 @@ use crate::{
     outbox::{Call, Caller, Mailbox},
     protocol::{Answer, BATCH_SERVICE, FIRST_GROUP, HEARTBEAT, Op, Tenure, ToClient, ToReplica, Write},
 };
+
+/// How many reads that nobody waits for may be under way: while their group is behind, and otherwise.
+pub(crate) const UNHURRIED_READS: (u32, u32) = (32, 512);
 
 /// What a client's groups share.
 pub(crate) struct Surroundings {
@@ -87,13 +90,15 @@ pub(crate) struct Group {
     /// It holds only what its callers are waiting for.
     requests: mpsc::UnboundedSender<Request>,
     pub shared: Arc<Shared>,
+    pub unhurried: Arc<Semaphore>,
 }
 
 impl Group {
     pub fn start(around: &Arc<Surroundings>, number: usize) -> Self {
         let (requests, queue) = mpsc::unbounded_channel();
         let shared = Shared { time: HeardTime::new(around.thaw.clone()), ..Shared::default() };
-        let group = Self { requests, shared: Arc::new(shared) };
+        let unhurried = Arc::new(Semaphore::new(UNHURRIED_READS.1 as usize));
+        let group = Self { requests, shared: Arc::new(shared), unhurried };
         if number == FIRST_GROUP || around.config.presence.is_some() {
             group.request(Request::Watch);
         }

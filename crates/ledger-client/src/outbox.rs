@@ -4,7 +4,7 @@
 //! changes, the calls that were under way go back to the front of the queue, so the ledger always meets a chain's
 //! records in their order.
 //!
-//! The **window** is how many operations may be under way. It halves in each round trip that the path has made [slow](crate::budget::SLOW), and
+//! The **window** is how many operations may be under way. It halves, at least, in each round trip that the path has made [slow](crate::budget::SLOW), and
 //! doubles in each other. The rest wait here, where a call whose caller leaves is never sent.
 
 use std::{collections::VecDeque, time::Duration};
@@ -21,6 +21,8 @@ use crate::{
 
 /// The most operations under way, which bounds what one link costs the leader.
 pub(crate) const MAX_SENT_OPS: usize = 64 * MAX_BATCH_OPS;
+/// A leader answers nothing until it has the whole of a batch, and a host that hears nothing for long loses its tenants.
+const NARROW_BATCH_OPS: usize = 16;
 
 /// Takes a pipe's answers from one reply, each with its call's number and operation, and that reply's time.
 pub(crate) type Mailbox = mpsc::UnboundedSender<Mail>;
@@ -138,7 +140,8 @@ impl Outbox {
     }
 
     pub fn next_batch(&mut self, id: u64, at: Instant) -> Vec<Op> {
-        let fitting = self.queued.iter().take(MAX_BATCH_OPS.min(self.window - self.sent_ops));
+        let most = if self.window < self.first_window { NARROW_BATCH_OPS } else { MAX_BATCH_OPS };
+        let fitting = self.queued.iter().take(most.min(self.window - self.sent_ops));
         let page =
             fitting.clone().position(|call| matches!(&call.op, Op::Read(read) if read.is_page_of_heads()));
         let count = page.map_or(fitting.len(), |position| position + 1);
@@ -210,20 +213,32 @@ mod tests {
         (0..count).map(one).collect()
     }
 
-    /// Sends one batch, and answers it. Returns its size.
+    /// Sends all that may go, and answers it. Returns how many calls that was.
     fn round_trip(outbox: &mut Outbox, taking: Duration) -> usize {
-        let now = Instant::now();
-        let count = outbox.next_batch(1, now).len();
-        outbox.answer(1, vec![Answer::Flag(true); count], Reading::UNKNOWN, SLOW, now + taking);
-        count
+        let (now, mut sizes) = (Instant::now(), Vec::new());
+        while outbox.can_send() {
+            sizes.push(outbox.next_batch(1, now).len());
+        }
+        for &size in &sizes {
+            outbox.answer(1, vec![Answer::Flag(true); size], Reading::UNKNOWN, SLOW, now + taking);
+        }
+        sizes.iter().sum()
     }
 
     #[test]
-    fn the_window_halves_in_a_slow_round_trip_and_doubles_in_any_other() {
-        let mut outbox = Outbox::new((LEAST_WINDOW, MAX_SENT_OPS));
+    fn a_slow_round_trip_closes_the_window_and_each_other_doubles_it() {
+        let mut outbox = Outbox::new((LEAST_WINDOW, 256));
         let _callers = call(&mut outbox, 10_000);
-        let sizes = [SLOW, SLOW, SLOW, SLOW / 2, SLOW / 2, SLOW].map(|it| round_trip(&mut outbox, it));
-        assert_eq!(sizes, [1024, 512, 256, 128, 256, 512]);
+        let sizes = [SLOW, SLOW / 2, SLOW / 2, SLOW / 2].map(|it| round_trip(&mut outbox, it));
+        assert_eq!(sizes, [256, 128, 256, 512]);
+    }
+
+    #[test]
+    fn on_a_slow_path_batches_are_short() {
+        let mut outbox = Outbox::new((LEAST_WINDOW, 256));
+        let _callers = call(&mut outbox, 1000);
+        round_trip(&mut outbox, SLOW);
+        assert_eq!(outbox.next_batch(1, Instant::now()).len(), NARROW_BATCH_OPS);
     }
 
     /// B3046.

@@ -228,7 +228,7 @@ impl Task {
             Action::ReadHead(held) => {
                 // Asked from here, so that the reads of one plan share their messages.
                 let tenant = (held.descriptor().name.clone(), held.tenant());
-                let read = env.ledger.head_knowing(&tenant.0, vec![held.fence.clone()]);
+                let read = env.ledger.unhurried_head(&tenant.0, vec![held.fence.clone()]);
                 self.spawn(
                     async move { Event::HeadRead(tenant, placer.compare_head(&held, read.await).await) },
                 );
