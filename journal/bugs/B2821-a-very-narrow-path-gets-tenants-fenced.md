@@ -1,6 +1,6 @@
 # B2821: a path that is too narrow for bare anchors can get tenants fenced
 
-**Open.** Nothing is lost, and every answer is true. But a slow path should cost only waiting.
+**Fixed in part.** No tenant is fenced. Some writes still get `UNKNOWN`, most of them as the path narrows.
 
 ## Found by
 
@@ -19,7 +19,20 @@ So those changes are not the cause. With no loss and no earlier spell, one run o
 
 With the ledger 200 ms away, 0.5 Mbit/s and a queue of 1 s gave 2,213 failures in one run of five, and ended 17 generations as "the ledger is out of reach". Four runs without the changes had none, which is too few to tell the builds apart.
 
+A model, recording clients under faults, then showed it every time. At the peak, 0.5 Mbit/s to each replica for three hosts fenced 266 of 399 tenants, and failed 95,605 requests.
+
 ## Cause
 
-Not traced. In the run whose logs were kept, one host took six tenants of another, with the cause `CutOffFromLedger`, though its own path was as narrow.
-Probably TCP backed off on the owner's links for longer than the two and a half time-outs which that cause allows. Whether any anchor got through meanwhile is not known.
+The links were flooded before any answer was late, and then gave too few answers to be judged backed up. So every call went to the leader too, the lead was handed round, links were dialled afresh and flooded again, and after 5 s the generations ended.
+
+## Fix
+
+A host judges a group's links together, and tells a **jammed** path from a dead one. In a jam it does none of those things, and refuses at once the writes that would wait too long. [The journal](../jammed-paths.md) has the figures, and what is left.
+
+## Test
+
+`a_path_that_is_jammed_at_once_costs_only_waiting_and_no_election` and the three after it, in `checks/sim/tests/narrow_paths.rs`. `no_write_that_is_taken_on_a_swamped_path_waits_too_long` is expected to fail.
+
+## Cost
+
+If a jammed path then goes dead, its host's generations end up to 8 s later, unless its mirrors have taken them. A mirror with no load of its own sees no jam, and may take tenants from an owner whose path is no worse. On a path that only just carries the load, some writes are refused that would have been answered in 3 to 4 s.

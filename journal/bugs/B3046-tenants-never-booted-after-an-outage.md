@@ -20,7 +20,7 @@ With a queue of over 3 s, each answer came after its caller had left. A boot wit
 
 - Every boot that nobody has ordered takes turns, in a line for each ledger group. Those with clients go first.
 - A boot waits for its reads while the leader is working through this host's calls.
-- On a slow path, calls wait at the host, where one whose caller has left is dropped.
+- On a slow path, calls wait at the host, where one whose caller has left is dropped. The mirrors' reads of heads yield.
 
 ## Test
 

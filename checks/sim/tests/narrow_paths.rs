@@ -453,6 +453,14 @@ fn a_host_whose_jammed_path_goes_dead_still_loses_its_tenants() {
     assert!(stage.generations().iter().zip(&stage.generations).all(|(now, before)| now > before));
 }
 
+/// B3640.
+#[test]
+fn a_host_whose_path_alone_loses_most_packets_loses_its_tenants() {
+    let mut stage = Stage::set(18);
+    stage.run(lossy(0.65), 8000);
+    assert!(stage.generations().iter().zip(&stage.generations).all(|(now, before)| now > before));
+}
+
 #[test]
 fn one_narrow_link_has_no_backlog_and_delays_nobody() {
     let mut stage = Stage::set(4);

@@ -391,12 +391,17 @@ impl Client {
         self.0.groups[group].shared.swamped.is_up()
     }
 
+    /// Whether the path to `group` has been jammed `within` that time.
+    pub fn was_jammed(&self, group: usize, within: Duration) -> bool {
+        self.0.groups[group].shared.last_jammed.lock().is_some_and(|at| at.elapsed() < within)
+    }
+
     /// When most witnesses of `group` were last answering. Plain reads and writes need them, and no leader.
     pub fn last_witnessed(&self, group: usize) -> Option<Instant> {
         *self.0.groups[group].shared.last_witnessed.lock()
     }
 
-    /// When they last published an anchor of this client's or confirmed a read, or were only held up by a jammed path.
+    /// When they last published an anchor of this client's, or confirmed a read.
     pub fn last_vouched(&self, group: usize) -> Option<Instant> {
         *self.0.groups[group].shared.last_vouched.lock()
     }

@@ -53,10 +53,11 @@ pub(crate) struct Shared {
     pub last_heard: Mutex<Option<Instant>>,
     /// When a majority of the witnesses were last found to be answering.
     pub last_witnessed: Mutex<Option<Instant>>,
-    /// When they last published an anchor or confirmed a read, or were only held up by a jammed path.
+    /// When they last published an anchor or confirmed a read.
     pub last_vouched: Mutex<Option<Instant>>,
     /// Until when the leader counts as behind with this client's calls, other than a pipe's.
     pub behind_until: Mutex<Option<Instant>>,
+    pub last_jammed: Mutex<Option<Instant>>,
     pub jammed: Flag,
     /// It is so jammed that an anchor would be answered too late.
     pub swamped: Flag,

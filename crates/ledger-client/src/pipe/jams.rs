@@ -20,7 +20,7 @@ impl Route {
         let Some(witnesses) = self.links.as_ref().map(|it| &it.witnesses).filter(|it| it.are_jammed()) else {
             return self.flags = Default::default();
         };
-        (*shared.last_witnessed.lock(), *shared.last_vouched.lock()) = (Some(now), Some(now));
+        (*shared.last_witnessed.lock(), *shared.last_jammed.lock()) = (Some(now), Some(now));
         open.keep_newest(&mut self.unasked);
         let unasked = self.unasked.iter().filter_map(|&call| open.get(call));
         let bytes = unasked.map(|it| CLAIM_BYTES + it.op.record().map_or(0, |it| it.bytes().len())).sum();

@@ -18,6 +18,12 @@ impl Placer {
         let (tenant, from) = (&head.descriptor().name, &head.descriptor().owner.host);
         tracing::debug!(%tenant, ?job, "a job begins");
         let fenced = match job {
+            // Its owner's path is probably no worse.
+            Job::TakeOver { cause: crate::planner::Cause::CutOffFromLedger, .. }
+                if self.shares_a_jam(tenant) =>
+            {
+                Err(keelbox_enclave::Error::try_again("this host's path to the ledger is jammed too"))
+            }
             Job::TakeOver { cause, newest, bar, succession } => {
                 let taken = self.take_from_owner(head, newest, bar, succession).await;
                 taken.inspect(|_| tracing::info!(%tenant, %from, ?cause, "took over")).inspect_err(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelbox_chain::{Head, HostName, Label, Placement};
+use keelbox_chain::{Head, HostName, Label, Placement, TenantName};
 use keelbox_enclave::{Error, ledger_out_of_reach};
 use tokio::time::timeout;
 
@@ -19,6 +19,8 @@ const BAR_DEADLINE: Duration = Duration::from_secs(2);
 const SILENCE_DEADLINE: Duration = Duration::from_secs(1);
 /// An offer from another process than the owner's is taken only after the owner has been silent for this long.
 const UNCLAIMED: Duration = Duration::from_millis(500);
+/// A jam lifts for a moment whenever a few answers are quick.
+const JAM_COUNTS: Duration = Duration::from_secs(3);
 
 fn changed_hands() -> Error {
     Error::try_again("the tenant has changed hands meanwhile")
@@ -33,6 +35,10 @@ impl Placer {
             }
         }
         false
+    }
+
+    pub(super) fn shares_a_jam(&self, name: &TenantName) -> bool {
+        self.env.ledger.was_jammed(self.env.layout.group_of(name), JAM_COUNTS)
     }
 
     /// Sets a head that was just `read` against the one that is `held`, and takes up any other generation.
