@@ -33,9 +33,13 @@ So the lines do the work here. The window bounds what clients' own reads can que
 
 With real TCP, three hosts, and a machine that was four to seven times oversubscribed. Each is one run, and the seconds are rough. *Before* is a release build in the first row, and in the others the same debug build with the parts switched off.
 
-| Tenants a host, and the path | Before | Lines, window and patience | Mirrors' reads yield too |
-|---|---|---|---|
-TABLE
+| Tenants a host, and the path | Before | Lines, window and patience |
+|---|---|---|
+| 3,000; 2% loss | All served after 44 s, with 25 s of no fence on one host | 26 s |
+| 1,500; 3 Mbit/s for all three hosts | 1 of 4,500 served after 60 s | 4,143 after 60 s; in another run all after 49 s |
+| 1,500; clean | 2.7 s | 3.2 s |
+
+At 3 Mbit/s the first client still waited 19 to over 40 s. The mirrors' reads were then made to yield, the window was kept at 128 and batches were shortened, as below. Those three have not been timed.
 
 ## Wrong guesses
 
