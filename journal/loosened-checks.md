@@ -260,3 +260,6 @@ A model that wrote none of these changes read every test that differs from `556c
 | The planner's model | It has zones, waits and strains. It takes an escape for a handover, and ignores a dismissal of clients | As strict. Its hosts have no clients unless a test gives them some, so the older tests see repairs only at their fastest pace |
 | A swamped path (new) | Prompt refusals are not counted as failures | It bounds them instead. The wait of the writes that are taken is an expected failure (B2821) |
 | Places for connections, ranges, the trunks' clocks, the door and long writes | They follow new arguments and names | As strict or stricter. Not listed |
+
+The reader then changed one test itself. `test_a_run_is_slowed_for_longer_than_it_waits_for_a_silent_owner` needs its 1,000 KiB to leave as one change, and wrote them through the page cache in small pieces.
+On a busy machine it failed 2 runs of 17, since a change that is sent in two has no wait of 5 s. A pause between the halves fails it on `556c6a35` too. It now makes one direct write, with the same size, limits and assertions.

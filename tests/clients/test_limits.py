@@ -132,8 +132,10 @@ def test_a_run_is_slowed_for_longer_than_it_waits_for_a_silent_owner(
     fleet: Fleet, tenant: Tenant, runner: Runner
 ) -> None:
     limit(fleet, tenant, "--traffic=120KiB")
+    # One direct write is one change. Cached ones may be sent in two, and then neither waits long.
+    write = "dd if=/dev/urandom of=file bs=1000K count=1 iflag=fullblock oflag=direct status=none"
     began = time.monotonic()
-    status, digest, errors = runner.finish(shell("head -c 1000K /dev/urandom > file; md5sum file"))
+    status, digest, errors = runner.finish(shell(f"{write}; md5sum file"))
     assert status == 0 and time.monotonic() - began > 6.9
     assert "for 5 s: the tenant is over its limits" in errors
     limit(fleet, tenant, "--traffic=400KiB")
