@@ -195,6 +195,7 @@ fn under_load(seed: u64, plan: Plan, story: impl FnOnce(&mut Fleet, &dyn Fn(&mut
         Shape { hosts, copies: 3, tenants, region, limits, volume_bytes: 32 << 20, ..Shape::default() };
     let (mut fleet, site, dialler, open_port) = stage_fleet(Fleet::start(seed, shape));
     fleet.world.net.steady();
+    fleet.world.keep_time();
     fleet.replicas.iter().for_each(|replica| fleet.world.net.set_distance(*replica, LEDGER_TRIP));
     fleet.sites().into_iter().for_each(|site| fleet.world.steady_disk(site));
     fleet.run_for(REST);
