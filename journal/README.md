@@ -19,6 +19,10 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [wake-ups](wake-ups.md) | A request's sleeps, calls, timers and allocations by cause. A quarter of the sleeps were needless, and removing them saved under 1% |
 | [fewer-batches](fewer-batches.md) | The holders' batches are spaced by their answers, two longer waits that lost, and an idle host's counts |
 | [crowded-paths](crowded-paths.md) | Telling a crowded path from dead holders |
+| [crowded-trunks](crowded-trunks.md) | A relay slows its own trunks |
+| [jammed-paths](jammed-paths.md) | A path to the ledger that is jammed is told from a dead one |
+| [boots-in-turn](boots-in-turn.md) | Boots take turns, at the pace that the path to the ledger carries |
+| [repairs-take-turns](repairs-take-turns.md) | New copies and returns take turns, and yield to clients |
 | [riding](riding.md) | Small commits ride to the ledger with their anchors, and holders sync in batches that follow the round trip |
 | [riding-on-72-hosts](riding-on-72-hosts.md) | What riding gains on separate machines, with one group and with two |
 | [the-fleets-tail](the-fleets-tail.md) | What holds the p99 on 72 and 300 hosts, paces that gained nothing, and folds that came all at once |
@@ -249,6 +253,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [full-size](full-size.md) | The same table for release 0.9.0, direct and behind a balancer, and what a restart and the loss of a zone cost |
 | [the-fleet-on-0.9.0](the-fleet-on-0.9.0.md) | The same table on the code that followed that release, `connect` on a group, and what stands in the way now |
 | [fleet-packets](fleet-packets.md) | A request's segments by cause, the least that the design needs, and 300 hosts in turn with 0.9.0 |
+| [fleet-faults](fleet-faults.md) | A zone's loss and a restart, on 36 and on 300 hosts |
 | [small-writes-beside-0.8.0](small-writes-beside-0.8.0.md) | Every run of the new write path in turn with 0.8.0 |
 | [the-tail-at-15000](the-tail-at-15000.md) | Why the p99 grew with a run's length, where a host's time goes, and a refill's four failures |
 | [cost-of-0.10.0](cost-of-0.10.0.md) | The peak and `SET`, in turn with 0.9.0 |

@@ -306,7 +306,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B652](B652-keep-ledger-revives-a-secret.md) | `reinstate --keep ledger` revives a rotated secret | fixed |
 | [B660](B660-a-late-piece-outlived-a-failed-restore.md) | A failed restore left a part of its copy on a mirror | fixed |
 | [B661](B661-a-large-half-closed-write-begins-late.md) | A large S3 write began over a second after its client had closed | fixed |
-| [B662](B662-logins-timed-out-beside-a-flood.md) | A neighbour's logins timed out beside a flood | open |
+| [B662](B662-logins-timed-out-beside-a-flood.md) | A neighbour's logins timed out beside a flood | fixed in part; the rest is open |
 | [B670](B670-a-crowd-went-to-one-host.md) | A crowd of sign-ups went mostly to one host | fixed |
 | [B671](B671-tests-killed-reused-ids.md) | The tests killed strangers that had got their nodes' process ids | fixed |
 | [B672](B672-a-cut-caught-a-move.md) | The independent check expected service from a tenant that was caught in a move | fixed |
@@ -751,7 +751,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B2801](B2801-nodes-fetch-fails-on-a-slowed-upload.md) | Node's `fetch` fails on a slowed upload that is stored | fixed |
 | [B2802](B2802-a-hung-fuse-disk-froze-its-host.md) | A hung FUSE disk froze its whole host | fixed |
 | [B2820](B2820-a-flooded-owner-drops-a-relayed-pipeline.md) | A flooded owner sends a relayed pipeline away, and its writes get `UNKNOWN` | fixed |
-| [B2821](B2821-a-very-narrow-path-gets-tenants-fenced.md) | A path that is too narrow for bare anchors can get tenants fenced | open |
+| [B2821](B2821-a-very-narrow-path-gets-tenants-fenced.md) | A path that is too narrow for bare anchors can get tenants fenced | fixed in part; the rest is open |
 | [B3001](B3001-forked-jobs-lose-s3-writes.md) | Forked pyarrow jobs got success for S3 writes that never happened | fixed |
 | [B3002](B3002-a-browsers-held-delete.md) | A browser's held `DELETE` removed a newer object | fixed |
 | [B3003](B3003-a-held-copy-outlived-its-entry.md) | A held copy outlived its call's entry, and undid a newer write | fixed |
@@ -796,12 +796,22 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B3042](B3042-waived-hosts-record-of-a-failed-write-was-ignored.md) | Waiving the two hosts that had recorded a failure revived the write | fixed |
 | [B3043](B3043-reinstate-saw-a-fork-in-commits-that-it-had-kept.md) | `reinstate` saw a fork in commits that it had kept | fixed in part; the rest is open |
 | [B3044](B3044-bills-vanished-with-the-ledger.md) | Bills vanished with the ledger | fixed |
+| [B3045](B3045-a-repair-takes-no-account-of-clients.md) | A repair takes no account of clients | fixed, for hosts with room for the load |
+| [B3046](B3046-tenants-never-booted-after-an-outage.md) | After an outage on a lossy path, thousands of tenants never booted | fixed |
+| [B3047](B3047-a-storm-of-logins-fed-itself.md) | A storm of logins fed itself | fixed in part; the rest is open |
+| [B3048](B3048-a-flood-gave-unknown.md) | A flood gave `UNKNOWN` on a healthy fleet | fixed in part; the rest is open |
+| [B3049](B3049-a-restart-read-every-commit.md) | A restart read every commit of each tenant's last generation | fixed |
 | [B3050](B3050-stalled-subscribers-stopped-messages.md) | Stalled subscribers stopped a tenant's messages for a minute | fixed |
+| [B3051](B3051-a-hung-disk-keeps-its-tenants.md) | A hung disk under large values kept its tenants for good | fixed |
 | [B3052](B3052-a-congested-network-fed-its-own-storm.md) | A congested network fed its own storm | fixed in part; see B3331 |
+| [B3053](B3053-a-starved-host-keeps-its-tenants.md) | A starved host kept its tenants, and then its clients | fixed in part; the rest is open |
+| [B3054](B3054-equally-slow-disks-pass-for-failing.md) | A bulk load made equally slow disks pass for failing | fixed in part; the rest is open |
+| [B3055](B3055-takeovers-in-a-fleets-restart.md) | A restart of every host made thousands of takeovers | not a fault |
 | [B3056](B3056-a-mirror-with-a-slow-disk-passed-its-memory-cap.md) | A mirror with a slow disk passed its memory cap | fixed |
 | [B3057](B3057-two-writers-stopped-every-overwrite.md) | Two volumes that reached the quota together stopped every overwrite | fixed |
 | [B3058](B3058-postgresql-could-not-restart-at-the-quota.md) | PostgreSQL could not start again at the quota | fixed |
 | [B3059](B3059-a-delete-waits-on-a-full-disk.md) | On a full disk, a `DELETE` waited for minutes | fixed |
+| [B3060](B3060-deletes-fail-on-a-full-disk-of-many-copies.md) | Deletes failed for good on a full disk with thousands of copies | open |
 | [B3061](B3061-overwrites-side-by-side-got-enospc.md) | Overwrites side by side got `ENOSPC` at the quota | fixed |
 | [B3062](B3062-an-upload-was-refused-for-dead-keys.md) | An upload was refused for the quota of dead keys | fixed |
 | [B3063](B3063-a-full-cache-never-got-oom.md) | A full cache got `TRYAGAIN` for ever, in place of `OOM` | fixed |
@@ -815,7 +825,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B3111](B3111-a-quotas-pauses-passed-for-a-slow-disk.md) | The pauses of a processor quota passed for a slow disk | fixed |
 | [B3120](B3120-connect-closed-amid-a-slow-reply.md) | `keelbox connect` closed amid a slow reply, and a write ran twice | fixed |
 | [B3121](B3121-a-unix-call-that-reached-nobody-gave-0.md) | A call through a Unix socket that reached nobody gave status 0 | fixed |
-| [B3122](B3122-connect-is-shut-out-by-its-own-connections.md) | At its limit on connections, one hung relay shuts `keelbox connect` out | open |
+| [B3122](B3122-connect-is-shut-out-by-its-own-connections.md) | At its limit on connections, one hung relay shuts `keelbox connect` out | fixed |
 | [B3123](B3123-connect-said-suspended-after-resume.md) | `keelbox connect` said `SUSPENDED` after `tenant resume` | fixed |
 | [B3124](B3124-parallel-pipelines-silenced-connect.md) | Parallel pipelines silenced `keelbox connect`, and redis-py wrote twice | fixed |
 | [B3125](B3125-a-bulk-load-got-unknown-at-a-failover.md) | A long pipeline of small writes got thousands of `UNKNOWN` at a failover | fixed |
@@ -847,16 +857,32 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B3304](B3304-a-half-close-hides-a-refusal.md) | A half-close hides a refused write to `--records` | fixed |
 | [B3320](B3320-late-processors-stopped-riding.md) | Late processors stop riding, and open links, on a path that loses nothing | fixed, but for machines that lose a third of their time |
 | [B3330](B3330-a-slower-path-got-more-batches.md) | Bare commits and slow holders multiplied the batches | fixed |
-| [B3331](B3331-a-crowded-path-ended-generations.md) | A crowded path between hosts ended generations | fixed, but for heavy loss |
-| [B3370](B3370-two-large-writes-got-the-same-room.md) | Two large writes got the same room, and lost their volumes | fixed in part; see B3430 |
+| [B3331](B3331-a-crowded-path-ended-generations.md) | A crowded path between hosts ended generations | fixed in part; see B3541 |
+| [B3370](B3370-two-large-writes-got-the-same-room.md) | Two large writes got the same room, and lost their volumes | fixed |
 | [B3371](B3371-a-large-write-was-charged-twice.md) | Near the quota or a full disk, a large write was charged twice, and never judged | fixed |
 | [B3400](B3400-a-long-write-on-a-slow-path-ran-again.md) | One long write on a slow path to the owner ran several times | fixed |
 | [B3401](B3401-closers-starved-a-long-request.md) | Clients that wrote and closed starved a long request at `keelbox connect` | fixed |
 | [B3402](B3402-a-held-attempt-of-the-crt-client-ran.md) | A held attempt of the aws CLI's CRT client undid a newer write | fixed |
-| [B3410](B3410-a-long-upload-outruns-both-mirrors.md) | A long upload outruns both mirrors, fails, and fences its tenant | open |
-| [B3411](B3411-long-writes-through-connect-get-unknown.md) | Long writes through `keelbox connect` get `UNKNOWN` on a healthy fleet | open |
+| [B3410](B3410-a-long-upload-outruns-both-mirrors.md) | A long upload outruns both mirrors, fails, and fences its tenant | fixed |
+| [B3411](B3411-long-writes-through-connect-get-unknown.md) | Long writes through `keelbox connect` get `UNKNOWN` on a healthy fleet | fixed |
 | [B3420](B3420-recovery-at-a-time-gave-a-deleted-customers-data-away.md) | `archive recover --at` gave a deleted customer's data to the name's next one | fixed |
 | [B3421](B3421-repeated-deletion-after-a-fleets-recovery.md) | After a fleet's recovery, a repeated deletion deleted the name's next customer | fixed |
-| [B3422](B3422-a-mirror-that-took-over-knew-of-no-archive.md) | After a ledger's loss, a mirror that took over knew of no archive | fixed in part; the rest is open |
+| [B3422](B3422-a-mirror-that-took-over-knew-of-no-archive.md) | After a ledger's loss, a mirror that took over knew of no archive | fixed in part; the rest is a limit |
 | [B3423](B3423-a-restores-loan-to-a-spare-was-not-recorded.md) | A restore's loan to a spare host was not recorded | fixed |
-| [B3430](B3430-a-lone-runs-large-write-claims-no-room.md) | A lone run's large write claims no room, so a later run is given it too | open |
+| [B3430](B3430-a-lone-runs-large-write-claims-no-room.md) | A lone run's large write claims no room, so a later run is given it too | fixed |
+| [B3510](B3510-a-slow-disk-passes-for-one-that-has-lost-bytes.md) | A slow disk passes for one that has lost bytes | fixed |
+| [B3511](B3511-a-holder-is-dropped-for-a-dead-mirror.md) | A holder is dropped in favour of a dead mirror | fixed |
+| [B3530](B3530-a-relayed-pop-ran-for-a-client-that-had-left.md) | A relayed blocking pop could run for a client that had left | fixed |
+| [B3540](B3540-heads-filled-a-slow-link.md) | A slow link between holders was filled with the same heads, again and again | fixed |
+| [B3541](B3541-a-narrow-path-leaves-pipelined-writes-in-doubt.md) | A narrow path between holders leaves an eager client's writes in doubt | open |
+| [B3550](B3550-a-narrow-path-is-flooded-again.md) | A narrow path to the ledger is sometimes flooded a second time | open |
+| [B3600](B3600-a-clock-step-let-a-held-attempt-run.md) | Boto3's held attempt undid a newer write after its clock had stepped back | fixed |
+| [B3610](B3610-a-files-old-times-were-stored-over-new-ones.md) | A file's old times were stored over its new ones | fixed |
+| [B3611](B3611-connect-stayed-with-a-replaced-owner.md) | A client of `keelbox connect` stayed with a replaced owner | fixed |
+| [B3612](B3612-a-cut-off-owner-kept-its-subscribers.md) | An owner that was cut off from the fleet kept its subscribers | fixed |
+| [B3620](B3620-a-strangers-clone-passed-for-a-recovery.md) | A stranger's clone passed for a recovery, and got a deleted customer's data | fixed |
+| [B3621](B3621-a-tenant-was-denied-as-it-was-reinstated.md) | A tenant was denied while it was being reinstated | fixed |
+| [B3622](B3622-a-reinstated-tenant-was-noted-as-deleted.md) | An archiver noted a tenant as deleted while it was being reinstated | fixed |
+| [B3623](B3623-a-recovery-at-a-time-dropped-a-suspension.md) | A recovery at a time dropped a suspension | fixed |
+| [B3631](B3631-a-file-deleted-at-the-end-kept-its-room.md) | A file that was deleted as its program ended kept its room | fixed |
+| [B3640](B3640-a-host-on-a-broken-path-kept-its-tenants.md) | A host whose path to the ledger was nearly dead kept its tenants | fixed |
