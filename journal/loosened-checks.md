@@ -267,3 +267,6 @@ A model that wrote none of these changes read every test that differs from `556c
 
 The reader then changed one test itself. `test_a_run_is_slowed_for_longer_than_it_waits_for_a_silent_owner` needs its 1,000 KiB to leave as one change, and wrote them through the page cache in small pieces.
 On a busy machine it failed 2 runs of 17, since a change that is sent in two has no wait of 5 s. A pause between the halves fails it on `556c6a35` too. It now makes one direct write, with the same size, limits and assertions. Another model read that change.
+
+It also changed the setting of B260's test, which failed under its limit of 128 descriptors once the machine's `/tmp` had over a hundred folders, on `556c6a35` too.
+The test's own wrapper left a mount in `/tmp`, and a run without root then keeps an overlay and a descriptor for each folder there. That mount is now removed first, in this test alone. The product still has that cost.

@@ -165,9 +165,12 @@ class Runner:
 
     @contextmanager
     def as_user(
-        self, user: int, command: Sequence[str], *flags: str
+        self, user: int, command: Sequence[str], *flags: str, mounts_in_tmp: bool = True
     ) -> Iterator[tuple[list[str], list[str]]]:
-        """Gives a wrapper that becomes this user, and an `argv` that the user can run. Needs root."""
+        """Gives a wrapper that becomes this user, and an `argv` that the user can run. Needs root.
+
+        With a mount in `/tmp`, the run takes a descriptor for each folder that the machine has there.
+        """
         with tempfile.TemporaryDirectory() as folder:
             os.chmod(folder, 0o755)
             copies = {it: shutil.copy(it, folder) for it in [str(KEELBOX), self.fleet.ca]}
@@ -175,7 +178,8 @@ class Runner:
             os.mkdir(f"{folder}/dev")
             node = f"mount -t tmpfs none {folder}/dev; mknod -m 666 {folder}/dev/fuse c 10 229"
             hide = "mount -t proc -o hidepid=invisible proc /proc"
-            script = f'{node}; mount --bind {folder}/dev/fuse /dev/fuse; {hide}; exec "$@"'
+            tidy = "true" if mounts_in_tmp else f"umount {folder}/dev"
+            script = f'{node}; mount --bind {folder}/dev/fuse /dev/fuse; {tidy}; {hide}; exec "$@"'
             wrapper = ["unshare", "--mount", *shell(script), "sh"]
             wrapper += ["setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups"]
             yield wrapper, [copies.get(word, word) for word in self.argv(command, *flags)]

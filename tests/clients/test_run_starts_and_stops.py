@@ -396,7 +396,7 @@ print('parked')
 time.sleep({seconds})
 """
     with (
-        runner.as_user(user, ["true"]) as (wrapper, argv),
+        runner.as_user(user, ["true"], mounts_in_tmp=False) as (wrapper, argv),
         subprocess.Popen(python(source), stdout=subprocess.PIPE, bufsize=0) as other,
     ):
         assert read_line(other.stdout) == "parked\n"
